@@ -7,6 +7,7 @@ import io.stratagraph.front.transaction.GraphReader;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -150,20 +151,19 @@ final class AdjacencyReader {
             return (CompletableFuture<List<Page<Object>>>) (CompletableFuture<?>) reader.readNeighbors(ids, query);
         }
         Direction otherEnd = query.direction().getOpposite();
-        return reader.readEdgeCandidates(ids, query)
-                .thenApply(pages -> convertPages(pages, edge -> new EdgeValue(edge, otherEnd)));
+        return reader.readEdgeCandidates(ids, query).thenApply(pages -> convertPages(pages, otherEnd));
     }
 
-    private static <I> List<Page<Object>> convertPages(List<Page<I>> pages, Function<I, Object> conversion) {
-        Function<List<I>, List<Object>> pageConversion = items -> {
+    private static List<Page<Object>> convertPages(List<Page<EdgeRecord>> pages, Direction otherEnd) {
+        Function<List<EdgeRecord>, List<Object>> pageConversion = items -> {
             Object[] values = new Object[items.size()];
             for (int index = 0; index < values.length; index++) {
-                values[index] = conversion.apply(items.get(index));
+                values[index] = EdgeValue.convertEdge(items, index, otherEnd);
             }
             return Arrays.asList(values);
         };
         List<Page<Object>> converted = new ArrayList<>(pages.size());
-        for (Page<I> page : pages) {
+        for (Page<EdgeRecord> page : pages) {
             converted.add(page.mapPages(pageConversion));
         }
         return converted;

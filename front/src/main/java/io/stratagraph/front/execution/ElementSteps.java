@@ -110,6 +110,11 @@ final class ElementSteps {
                 Consumer<Object> results = result -> output.addMove(window, index, result);
                 if (node.view() == PropertyView.VALUE && value instanceof Map<?, ?> map) {
                     output.addMove(window, index, map.get(node.keys().getFirst()));
+                } else if (node.readsOneValue() && value instanceof EdgeValue edge) {
+                    Object property = graph.findProperty(edge, node.keys().getFirst());
+                    if (property != null) {
+                        results.accept(property);
+                    }
                 } else if (Values.castValue(value, ElementValue.class, "A step that reads a label or a property")
                         instanceof EdgeValue edge) {
                     node.view().projectEdge(graph.getEdge(edge), node.keys(), endpointRecords, results);

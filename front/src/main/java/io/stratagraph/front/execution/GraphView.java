@@ -83,9 +83,18 @@ final class GraphView {
                 });
     }
 
+    @Nullable
+    Object findProperty(EdgeValue edge, String key) {
+        return hasChangedEdges() ? getEdge(edge).properties().get(key) : edge.findProperty(key);
+    }
+
+    private boolean hasChangedEdges() {
+        return !changedEdges.isEmpty() || !removedVertices.isEmpty();
+    }
+
     EdgeRecord getEdge(EdgeValue edge) {
         EdgeRecord record = edge.getRecord();
-        if (changedEdges.isEmpty() && removedVertices.isEmpty()) {
+        if (!hasChangedEdges()) {
             return record;
         }
         return isRemoved(record.key())

@@ -24,7 +24,6 @@ import io.stratagraph.front.plan.PlanNode.Unfold;
 import io.stratagraph.front.plan.PlanNode.Where;
 import io.stratagraph.front.plan.Plans;
 import io.stratagraph.front.plan.value.EvaluationException;
-import io.stratagraph.front.plan.value.PropertyView;
 import io.stratagraph.front.plan.value.Values;
 import java.util.List;
 import java.util.Objects;
@@ -79,8 +78,7 @@ final class ScalarPlans {
 
     private static boolean isScalarStep(PlanNode node, boolean isPathCurrent) {
         if (node instanceof ReadProperties read) {
-            return (read.view() == PropertyView.VALUE || read.view() == PropertyView.VALUES)
-                    && read.keys().size() == 1;
+            return read.readsOneValue();
         }
         return node instanceof ReadPath ? isPathCurrent : (node instanceof Test || node instanceof Scalar);
     }

@@ -112,7 +112,7 @@ final class ScalarSteps {
     private static @Nullable Object readProperty(
             GraphView graph, ReadProperties read, String key, @Nullable Object value) {
         if (value instanceof EdgeValue edge) {
-            Object property = graph.getEdge(edge).properties().get(key);
+            Object property = graph.findProperty(edge, key);
             return property == null ? Values.ABSENT : property;
         }
         if (read.view() == PropertyView.VALUE && value instanceof Map<?, ?> map) {

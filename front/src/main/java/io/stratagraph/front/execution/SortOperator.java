@@ -20,9 +20,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class SortOperator extends BarrierOperator {
     private static final int RUN_SIZE = 2048;
+    private static final double MAX_EXACT_INTEGER = 0x1p53;
 
-    /** {@code sequence} is the position in the input, which makes the merge stable. */
-    private record Entry(Row row, @Nullable Object[] keys, long sequence, long byteCount) {}
+    /**
+     * A row with copies of what decides most comparisons, so that those follow no reference.
+     *
+     * @param sequence the position in the input, which makes the merge stable
+     */
+    private record Entry(
+            Row row,
+            @Nullable Object[] keys,
+            int invocation,
+            double firstRank,
+            double secondRank,
+            long sequence,
+            long byteCount) {}
 
     private final Sort node;
     private final boolean isRandom;
@@ -74,7 +86,14 @@ final class SortOperator extends BarrierOperator {
         for (Object key : keys) {
             byteCount += key instanceof Number ? 0 : scope.retainValue(key, 0);
         }
-        Entry entry = new Entry(rows.getRow(index), keys, entryCount++, byteCount);
+        Entry entry = new Entry(
+                rows.getRow(index),
+                keys,
+                rows.getInvocation(index),
+                computeRank(keys, 0),
+                computeRank(keys, 1),
+                entryCount++,
+                byteCount);
         if (threshold != null && compareEntries(entry, threshold) > 0) {
             scope.changeMemory(-byteCount);
             return;
@@ -137,8 +156,29 @@ final class SortOperator extends BarrierOperator {
         threshold = scope.hasOneInvocation() && !retained.isEmpty() ? retained.getLast() : null;
     }
 
+    /** Returns a number that ascends in the order of key {@code index}, or NaN if no double stands for that key exactly. */
+    private double computeRank(@Nullable Object[] keys, int index) {
+        Object key = index < keys.length ? keys[index] : null;
+        if (key instanceof Number number
+                && (key instanceof Double
+                        || (GremlinValues.isIntegral(key) && Math.abs(number.doubleValue()) < MAX_EXACT_INTEGER))) {
+            return node.orders().get(index) == Order.desc ? -number.doubleValue() : number.doubleValue();
+        }
+        return Double.NaN;
+    }
+
+    /** Returns 0 also if a rank is NaN. */
+    private static int compareRanks(double left, double right) {
+        return left < right ? -1 : left > right ? 1 : 0;
+    }
+
     private int compareEntries(Entry left, Entry right) {
-        int comparison = Integer.compare(left.row.invocation(), right.row.invocation());
+        int comparison = Integer.compare(left.invocation, right.invocation);
+        if (comparison == 0) {
+            comparison = left.firstRank == right.firstRank
+                    ? compareRanks(left.secondRank, right.secondRank)
+                    : compareRanks(left.firstRank, right.firstRank);
+        }
         if (comparison == 0) {
             comparison = compareKeys(node.orders(), left.keys, right.keys);
         }

@@ -20,9 +20,9 @@ final class WindowOperator implements Operator {
     private static final int UNBOUNDED_WINDOW_GROWTH = 16;
 
     /** The first window waits for no more rows than this, so that results start to stream early. */
-private static final int FIRST_JOINED_ROW_COUNT = 512;
+    private static final int FIRST_JOINED_ROW_COUNT = 512;
 
-/** What a step does with one window. */
+    /** What a step does with one window. */
     @FunctionalInterface
     interface Step {
         /** Starts the step on the non-empty {@code window}, and returns its output. */
@@ -141,7 +141,8 @@ private static final int FIRST_JOINED_ROW_COUNT = 512;
     private boolean needsMoreRows(Demand demand) {
         return !scope.context.isMutating()
                 && pendingRows.findVertexId(pendingRows.size() - 1) != null
-                && pendingRows.size() < step.getMaxWindowSize(false) / 2 && (windowSize > 0 || pendingRows.size() < FIRST_JOINED_ROW_COUNT)
+                && pendingRows.size() < step.getMaxWindowSize(false) / 2
+                && (windowSize > 0 || pendingRows.size() < FIRST_JOINED_ROW_COUNT)
                 && !demand.isBounded(pendingRows.getInvocation(pendingRows.size() - 1));
     }
 

@@ -138,6 +138,11 @@ public sealed interface PlanNode {
 
     /** Reads the label or properties of an element. */
     record ReadProperties(PropertyView view, List<String> keys) implements PlanNode {
+        /** Returns whether this is {@code values(key)} or {@code by(key)}. */
+        public boolean readsOneValue() {
+            return (view == PropertyView.VALUE || view == PropertyView.VALUES) && keys.size() == 1;
+        }
+
         public KeyDemand getDemand() {
             return view == PropertyView.LABEL
                     ? KeyDemand.LABEL

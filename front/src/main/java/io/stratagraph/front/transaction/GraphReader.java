@@ -152,11 +152,16 @@ public final class GraphReader {
 
     /** Returns the whole edge, or null, for each of the ids that clients see. */
     public CompletableFuture<List<@Nullable EdgeRecord>> readEdgesById(List<?> clientIds) {
-return findEdgeKeys(clientIds).thenCompose(keys -> Futures.collectAll(keys.stream().map(key -> key == null ? CompletableFuture.completedFuture(List.<EdgeRecord>of()) : readEdge(key)).toList())).thenApply(results -> {
-            List<@Nullable EdgeRecord> edges = new ArrayList<>(results.size());
-            results.forEach(result -> edges.add(result.isEmpty() ? null : result.getFirst()));
-            return edges;
-        });
+        return findEdgeKeys(clientIds)
+                .thenCompose(keys -> Futures.collectAll(keys.stream()
+                        .map(key ->
+                                key == null ? CompletableFuture.completedFuture(List.<EdgeRecord>of()) : readEdge(key))
+                        .toList()))
+                .thenApply(results -> {
+                    List<@Nullable EdgeRecord> edges = new ArrayList<>(results.size());
+                    results.forEach(result -> edges.add(result.isEmpty() ? null : result.getFirst()));
+                    return edges;
+                });
     }
 
     /** Returns all edges that have one of {@code labels}, or any label if that is empty, and match {@code filters}. */
@@ -259,26 +264,30 @@ return findEdgeKeys(clientIds).thenCompose(keys -> Futures.collectAll(keys.strea
                         query.propertyKeys());
     }
 
-/** Returns the key for each of {@code clientIds}, or null if there certainly is no such edge. The claims take one read. */
-private CompletableFuture<List<@Nullable EdgeKey>> findEdgeKeys(List<?> clientIds) {
- List<@Nullable EdgeKey> keys = new ArrayList<>(clientIds.size());
- List<ClaimKey> claims = new ArrayList<>();
- List<Integer> claimedIndexes = new ArrayList<>();
- for (Object clientId : clientIds) {
-  EdgeKey generatedKey = EdgeKey.tryParseGeneratedId(clientId);
-  ElementId suppliedId = generatedKey == null ? ElementId.tryConvert(clientId) : null;
-  EdgeRecord ownEdge = suppliedId == null || state == null ? null : state.writes().findEdgeBySuppliedId(suppliedId);
-  if (suppliedId != null && ownEdge == null) { claims.add(ClaimKey.forEdgeId(suppliedId)); claimedIndexes.add(keys.size()); }
-  keys.add(ownEdge == null ? generatedKey : ownEdge.key());
- }
- return (state == null ? snapshot.readClaims(claims) : state.readClaims(claims)).thenApply(owners -> {
-  for (int index = 0; index < owners.size(); index++) {
-   byte[] owner = owners.get(index);
-   keys.set(claimedIndexes.get(index), owner.length == 0 ? null : EdgeKey.CODEC.fromBytes(owner));
-  }
-  return keys;
- });
-}
+    /** Returns the key for each of {@code clientIds}, or null if there certainly is no such edge. The claims take one read. */
+    private CompletableFuture<List<@Nullable EdgeKey>> findEdgeKeys(List<?> clientIds) {
+        List<@Nullable EdgeKey> keys = new ArrayList<>(clientIds.size());
+        List<ClaimKey> claims = new ArrayList<>();
+        List<Integer> claimedIndexes = new ArrayList<>();
+        for (Object clientId : clientIds) {
+            EdgeKey generatedKey = EdgeKey.tryParseGeneratedId(clientId);
+            ElementId suppliedId = generatedKey == null ? ElementId.tryConvert(clientId) : null;
+            EdgeRecord ownEdge =
+                    suppliedId == null || state == null ? null : state.writes().findEdgeBySuppliedId(suppliedId);
+            if (suppliedId != null && ownEdge == null) {
+                claims.add(ClaimKey.forEdgeId(suppliedId));
+                claimedIndexes.add(keys.size());
+            }
+            keys.add(ownEdge == null ? generatedKey : ownEdge.key());
+        }
+        return (state == null ? snapshot.readClaims(claims) : state.readClaims(claims)).thenApply(owners -> {
+            for (int index = 0; index < owners.size(); index++) {
+                byte[] owner = owners.get(index);
+                keys.set(claimedIndexes.get(index), owner.length == 0 ? null : EdgeKey.CODEC.fromBytes(owner));
+            }
+            return keys;
+        });
+    }
 
     private CompletableFuture<List<EdgeRecord>> readEdge(EdgeKey key) {
         AdjacencyQuery parallelEdges = new AdjacencyQuery(

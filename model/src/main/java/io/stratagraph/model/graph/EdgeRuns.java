@@ -6,9 +6,8 @@ import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.MalformedDataException;
 import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.codec.typed.ValueCodec;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The wire form of the edges of a page. A <b>run</b> is a sequence of edges with one vertex, label and list of property
@@ -25,7 +24,7 @@ public final class EdgeRuns {
     private static final int OUT_RUN = 1;
     private static final int IN_RUN = 2;
     private static final int GENERATED_EDGE = 3;
-    private static final int SUPPLIED_EDGE = 4;
+    static final int SUPPLIED_EDGE = 4;
 
     private EdgeRuns() {}
 
@@ -66,7 +65,7 @@ public final class EdgeRuns {
         if (tag == END) {
             return List.of();
         }
-        List<EdgeRecord> edges = new ArrayList<>();
+        EncodedEdges edges = new EncodedEdges();
         while (tag == OUT_RUN || tag == IN_RUN) {
             tag = readRun(reader, tag == OUT_RUN, edges);
         }
@@ -77,31 +76,14 @@ public final class EdgeRuns {
     }
 
     /** Appends the edges of one run to {@code edges}, and returns the tag that follows them. */
-    private static int readRun(ByteReader reader, boolean isOutgoing, List<EdgeRecord> edges) {
-        ElementId vertex = ElementId.readFrom(reader);
-        String label = reader.readName();
-        Object[] template = new Object[2 * reader.readCount()];
-        for (int index = 0; index < template.length; index += 2) {
-            template[index] = reader.readName();
-        }
+    private static int readRun(ByteReader reader, boolean isOutgoing, EncodedEdges edges) {
+        EdgeRun run = new EdgeRun(reader, isOutgoing ? Direction.OUT : Direction.IN);
         int tag = reader.readByte();
         for (; tag == GENERATED_EDGE || tag == SUPPLIED_EDGE; tag = reader.readByte()) {
-            ElementId neighbor = ElementId.readFrom(reader);
-            EdgeKey key = new EdgeKey(
-                    isOutgoing ? vertex : neighbor,
-                    label,
-                    isOutgoing ? neighbor : vertex,
-                    ElementId.readFrom(reader),
-                    tag == SUPPLIED_EDGE);
-            edges.add(new EdgeRecord(key, template.length == 0 ? Map.of() : readValues(reader, template.clone())));
+            int tagOffset = reader.getPosition() - 1;
+            run.skipEdge(reader);
+            edges.addEdge(run, Arrays.copyOfRange(reader.getBuffer(), tagOffset, reader.getPosition()));
         }
         return tag;
-    }
-
-    private static Map<String, Object> readValues(ByteReader reader, Object[] keysAndValues) {
-        for (int index = 1; index < keysAndValues.length; index += 2) {
-            keysAndValues[index] = ValueCodec.INSTANCE.decode(reader);
-        }
-        return PropertyMaps.createMap(keysAndValues);
     }
 }

@@ -87,7 +87,7 @@ final class AdjacencyPageWriter {
     private void beginRun(EdgeList list, byte[] value) {
         runPrefix = list.prefix();
         runKeys = new ArrayList<>(2);
-        for (ByteReader values = new ByteReader(value); values.hasRemaining(); ValueCodec.INSTANCE.decode(values)) {
+        for (ByteReader values = new ByteReader(value); values.hasRemaining(); ValueCodec.skipValue(values)) {
             runKeys.add(format.readName(values));
         }
         runKeys.removeIf(name -> !isReturned(name));
@@ -109,7 +109,7 @@ final class AdjacencyPageWriter {
         for (ByteReader values = new ByteReader(value); values.hasRemaining(); ) {
             String name = format.readName(values);
             int valueOffset = values.getPosition();
-            ValueCodec.INSTANCE.decode(values);
+            ValueCodec.skipValue(values);
             if (isReturned(name)) {
                 if (keyCount == runKeys.size() || !runKeys.get(keyCount++).equals(name)) {
                     return false;

@@ -93,11 +93,10 @@ final class EdgeFormat {
     @Nullable
     Object findProperty(byte[] value, String name) {
         for (ByteReader values = new ByteReader(value); values.hasRemaining(); ) {
-            boolean isMatch = names.read(values).equals(name);
-            Object property = ValueCodec.INSTANCE.decode(values);
-            if (isMatch) {
-                return property;
+            if (names.read(values).equals(name)) {
+                return ValueCodec.INSTANCE.decode(values);
             }
+            ValueCodec.skipValue(values);
         }
         return null;
     }

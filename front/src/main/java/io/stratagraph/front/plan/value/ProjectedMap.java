@@ -7,10 +7,10 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import org.apache.tinkerpop.gremlin.util.iterator.IteratorUtils;
 import org.jspecify.annotations.Nullable;
 
 /** An unmodifiable result of {@code project} or {@code select}. All results of one step share their array of keys. */
@@ -102,8 +102,22 @@ public final class ProjectedMap extends AbstractMap<String, @Nullable Object> {
 
             @Override
             public Iterator<Entry<String, @Nullable Object>> iterator() {
-                return IteratorUtils.map(
-                        Arrays.asList(keys).iterator(), key -> new SimpleImmutableEntry<>(key, get(key)));
+                return new Iterator<>() {
+                    private int index;
+
+                    @Override
+                    public boolean hasNext() {
+                        return index < keys.length;
+                    }
+
+                    @Override
+                    public Entry<String, @Nullable Object> next() {
+                        if (!hasNext()) {
+                            throw new NoSuchElementException();
+                        }
+                        return new SimpleImmutableEntry<>(keys[index], members[index++]);
+                    }
+                };
             }
         };
     }

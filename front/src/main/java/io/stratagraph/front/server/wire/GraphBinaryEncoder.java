@@ -1,9 +1,9 @@
 package io.stratagraph.front.server.wire;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Map;
@@ -18,8 +18,8 @@ import org.apache.tinkerpop.gremlin.util.ser.NettyBufferFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes one GraphBinary response. Writes the frequent types directly, without a serializer look-up or a copy per
- * string, and hands the others to TinkerPop's serializers, which call back into it for their parts.
+ * Encodes one GraphBinary response. Writes the frequent types directly, without a serializer look-up,
+ * and hands the others to TinkerPop's serializers, which call back into it for their parts.
  */
 final class GraphBinaryEncoder extends GraphBinaryWriter {
     private static final NettyBufferFactory BUFFER_FACTORY = new NettyBufferFactory();
@@ -106,10 +106,9 @@ final class GraphBinaryEncoder extends GraphBinaryWriter {
     }
 
     private void writeString(String text) {
-        int lengthIndex = output.writerIndex();
-        output.writeInt(0);
-        int length = ByteBufUtil.writeUtf8(output, text);
-        output.setInt(lengthIndex, length);
+        // The JDK's encoder is vectorized, and Netty's is not.
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        output.writeInt(bytes.length).writeBytes(bytes);
     }
 
     private void writeMap(Map<?, ?> map) throws IOException {

@@ -70,6 +70,17 @@ public final class ValueCodec implements Codec<Object> {
         return value;
     }
 
+    /** Advances {@code reader} past one value. The common types allocate nothing. */
+    public static void skipValue(ByteReader reader) {
+        int tag = reader.readByte();
+        switch (tag) {
+            case INT, LONG, DATE -> reader.readSignedVarLong();
+            case DOUBLE -> reader.skip(Double.BYTES);
+            case STRING, BINARY -> reader.skip(reader.readVarInt());
+            default -> readPayload(reader, tag, 0);
+        }
+    }
+
     @SuppressWarnings("JavaUtilDate") // 3.7 drivers send Date and expect it back.
     private static void writeValue(ByteWriter writer, @Nullable Object value, int depth) {
         if (depth > MAX_NESTING_DEPTH) {
@@ -137,6 +148,14 @@ public final class ValueCodec implements Codec<Object> {
             throw new MalformedDataException("A value is nested deeper than maxDepth=" + MAX_NESTING_DEPTH);
         }
         int tag = reader.readByte();
+        // The most frequent types bypass the switch, which is too large to inline.
+        if (tag == LONG) {
+            return reader.readSignedVarLong();
+        }
+        return tag == DOUBLE ? (Object) reader.readDouble() : readPayload(reader, tag, depth);
+    }
+
+    private static @Nullable Object readPayload(ByteReader reader, int tag, int depth) {
         return switch (tag) {
             case FALSE -> false;
             case TRUE -> true;
