@@ -89,7 +89,17 @@ final class CorrelatedPathGenerator {
 
     private GraphTraversal addResults(GraphTraversal traversal) {
         GraphTraversal hopCount = __.select(Pop.all, "previous").count(Scope.local);
-        return switch (data.nextInt(10)) {
+        return switch (data.nextInt(11)) {
+            // Without a move, step labels join one entry of the path.
+            case 10 ->
+                traversal
+                        .as("end")
+                        .has("age")
+                        .as("previous")
+                        .as("last")
+                        .not(__.has("age", 1))
+                        .as("previous")
+                        .map(hopCount);
             case 0 -> traversal.project("id", "hopCount").by(T.id).by(hopCount).dedup();
             case 1 -> traversal.as("end").map(hopCount).as("hopCount").dedup("end", "hopCount");
             case 2 ->

@@ -44,7 +44,12 @@ final class ValueGenerator {
                 .by(__.bothE().count())
                 .by(__.outE(data.nextEdgeLabels()).fold())
                 .as("row");
-        return switch (data.nextInt(4)) {
+        return switch (data.nextInt(5)) {
+            // The first operand is the same for all rows, and the second is not.
+            case 4 ->
+                rows.project("fixed", "own")
+                        .by(__.V(data.nextVertexId()).both().count())
+                        .by(__.V(data.nextVertexId()).select("row").select("degree"));
             case 0 ->
                 rows.filter(createExpression(2).is(P.gt(1))).select("vertex").id();
             case 1 ->
@@ -67,7 +72,16 @@ final class ValueGenerator {
                         .values("amount")
                         .is(P.gt(data.nextInt(3)))
                         .count();
-            case 2 -> __.select("edges").unfold().values("amount").sum().math("_ + 0.5");
+            case 2 ->
+                (data.nextChance(50)
+                                ? __.select("edges").unfold().values("amount")
+                                : __.select("edges")
+                                        .unfold()
+                                        .dedup()
+                                        .values("amount")
+                                        .dedup())
+                        .sum()
+                        .math("_ + 0.5");
             case 3 -> __.select("edges").unfold().inV().values("age").max().math("abs(-_) + 1");
             case 4 -> __.select("vertex").by(__.values("age")).math("_ * 2 + 0.5");
             case 5 -> __.math(data.pickOne("degree + 1", "sqrt degree", "2 ^ -degree", "(degree + 3) % 2 * 1e1"));
