@@ -166,13 +166,15 @@ final class SendLoop {
             return;
         }
         call.isInFlight = true;
-        sender.send(call.endpointIndex, queries.buildQuery(call.request)).whenComplete((results, error) -> {
+        sender.send(call.endpointIndex, queries.buildQuery(call.request)).handle((results, error) -> {
             Runnable handler = () -> handleResponse(call, sendMicros, results, error);
             if (loop.inEventLoop()) {
                 runGuarded(handler);
             } else {
                 loop.execute(() -> runGuarded(handler));
             }
+            // A stage that passed the error on would record a stack trace for each refusal.
+            return null;
         });
     }
 

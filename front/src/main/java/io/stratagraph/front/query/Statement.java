@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param asString whether {@code toString()} follows
  */
 public record Statement(Bytecode bytecode, Terminal terminal, int count, boolean asString) {
-    static final Set<String> MUTATING_STEPS = Set.of("addV", "addE", "mergeV", "mergeE", "property", "drop");
+    public static final Set<String> MUTATING_STEPS = Set.of("addV", "addE", "mergeV", "mergeE", "property", "drop");
 
     /** A method that ends a traversal in a script. */
     public enum Terminal {

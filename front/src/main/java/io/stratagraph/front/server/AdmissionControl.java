@@ -7,7 +7,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides whether a lane starts another request. Performs no I/O.
  *
- * <p>Overload is a queue delay that stays above {@link #TARGET_DELAY_NANOS} for a whole window, so a burst or one pause
+ * <p>Overload is a queue delay that stays above its target for a whole window, so a burst or one pause
  * refuses nothing. Each such window lowers the limit on requests in progress, in proportion to the excess delay, and each
  * other window raises it. While it sheds, the mean delay of a window counts. Unlike a rate, that limit admits a request whenever one ends, so the bottleneck stays busy. See
  * journal/front-admission.md.
@@ -15,7 +15,16 @@ import org.slf4j.LoggerFactory;
 final class AdmissionControl {
     private static final Logger LOG = LoggerFactory.getLogger(AdmissionControl.class);
 
-    static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    /**
+     * The target delay is this share of a request's usual duration, within the bounds below. In a large cluster, work arrives in
+     * frames many milliseconds apart, so a lane has some delay well before it is saturated.
+     */
+    private static final double TARGET_DELAY_SHARE = 0.25;
+
+    private static final long MIN_TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long MAX_TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+    private static final int TARGET_SMOOTHING_WINDOW_COUNT = 32;
+
     static final int MIN_LIMIT = 128;
     static final int MAX_LIMIT = 32_768;
 
@@ -61,12 +70,24 @@ final class AdmissionControl {
     /** {@code MIN_LIMIT <= limit <= MAX_LIMIT}, and below the latter only while shedding. */
     private int limit = MAX_LIMIT;
 
+    private long targetDelayNanos = MIN_TARGET_DELAY_NANOS;
     private long admittedCount;
+    private long windowStartAdmittedCount;
     private long lastOverloadNanos;
     private long windowStartNanos;
     private int sampleCount;
     private long minDelayNanos;
     private long delaySumNanos;
+
+    /** Counts a request that has passed all of its checks. */
+    void recordAdmission() {
+        admittedCount++;
+    }
+
+    /** Returns whether {@link #tryAdmit} may refuse a read. */
+    boolean isNearLimit(int requestCount) {
+        return requestCount >= limit * Priority.READ.limitShare;
+    }
 
     /** {@code requestCount} leaves out stalled and background requests, so that they keep no other request out. */
     boolean tryAdmit(long nowNanos, int requestCount, Priority priority) {
@@ -75,7 +96,6 @@ final class AdmissionControl {
             limit = MAX_LIMIT;
         }
         if (requestCount < limit * priority.limitShare) {
-            admittedCount++;
             return true;
         }
         lastOverloadNanos = nowNanos;
@@ -89,6 +109,7 @@ final class AdmissionControl {
                 toleratesDelay ? 0 : measuredDelayNanos, requestCount > HIDDEN_QUEUE_COUNT ? SEVERE_DELAY_NANOS : 0);
         if (sampleCount++ == 0) {
             windowStartNanos = nowNanos;
+            windowStartAdmittedCount = admittedCount;
             minDelayNanos = delayNanos;
             delaySumNanos = 0;
         }
@@ -101,8 +122,13 @@ final class AdmissionControl {
         long windowDelayNanos = limit < MAX_LIMIT ? delaySumNanos / sampleCount : minDelayNanos;
         sampleCount = 0;
         int currentCount = limit < MAX_LIMIT ? limit : requestCount;
-        long allowedDelayNanos = currentCount > BACKLOG_COUNT ? TARGET_DELAY_NANOS : SEVERE_DELAY_NANOS;
+        long allowedDelayNanos = currentCount > BACKLOG_COUNT ? targetDelayNanos : SEVERE_DELAY_NANOS;
         if (windowDelayNanos <= allowedDelayNanos || currentCount < MIN_LIMIT) {
+            if (limit == MAX_LIMIT && admittedCount > windowStartAdmittedCount) {
+                // By Little's law, this is the mean duration of a request.
+                updateTargetDelay(
+                        requestCount * (nowNanos - windowStartNanos) / (admittedCount - windowStartAdmittedCount));
+            }
             limit = (int) Math.min(MAX_LIMIT, limit * (1 + INCREASE_FRACTION));
             return;
         }
@@ -116,5 +142,11 @@ final class AdmissionControl {
         int minLimit = windowDelayNanos > SEVERE_DELAY_NANOS ? MIN_LIMIT : BACKLOG_COUNT;
         limit = Math.clamp((long) (currentCount * (1 - MAX_DECREASE_FRACTION * excessFraction)), minLimit, MAX_LIMIT);
         lastOverloadNanos = nowNanos;
+    }
+
+    private void updateTargetDelay(long durationNanos) {
+        long sampleNanos =
+                Math.clamp((long) (TARGET_DELAY_SHARE * durationNanos), MIN_TARGET_DELAY_NANOS, MAX_TARGET_DELAY_NANOS);
+        targetDelayNanos += (sampleNanos - targetDelayNanos) / TARGET_SMOOTHING_WINDOW_COUNT;
     }
 }

@@ -1,5 +1,6 @@
 package io.stratagraph.front.server;
 
+import io.netty.buffer.ByteBuf;
 import io.stratagraph.front.plan.build.Compilation;
 import io.stratagraph.front.plan.cache.PlanCache;
 import io.stratagraph.front.query.Query;
@@ -9,6 +10,8 @@ import io.stratagraph.front.server.AdmissionControl.Priority;
 import io.stratagraph.front.server.access.Login;
 import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.server.wire.DriverProfile;
+import io.stratagraph.front.server.wire.RequestSummary;
+import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.StratagraphException;
@@ -22,6 +25,7 @@ import io.stratagraph.runtime.work.MemoryPool;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.runtime.work.WorkClass;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -32,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class RequestDispatcher {
 
     private static final int MESSAGE_BYTES_PER_WORK_UNIT = 32;
-    private static final ClientError OVERLOADED = ClientError.of(
+    static final ClientError OVERLOADED = ClientError.of(
             StratagraphException.retryable("the cluster is overloaded: too many requests are in progress"));
     private static final String STOPPING_DETAIL = "the front server is stopping";
     static final ClientError STOPPING = ClientError.of(StratagraphException.retryable(STOPPING_DETAIL));
@@ -103,6 +107,24 @@ public final class RequestDispatcher {
                 owner.runRequest(connection, login, compiler, key, new ForwardingResponder(responder, loop), listener);
             }
         });
+    }
+
+    /** Returns the id of {@code message} if the caller must refuse it with {@link #OVERLOADED} instead of decoding it, or else null. */
+    @Nullable
+    UUID refuseBeforeDecoding(ClientConnection connection, WireFormat format, ByteBuf message) {
+        int requestCount = countCompetingRequests(connection);
+        RequestSummary summary =
+                admission.isNearLimit(requestCount) && message.readableBytes() <= RequestIntake.LARGE_MESSAGE_BYTES
+                        ? format.summarizeRequest(message)
+                        : null;
+        if (summary == null
+                || admission.tryAdmit(
+                        loop.getNanos(), requestCount, summary.mayWrite() ? Priority.WRITE : Priority.READ)) {
+            return null;
+        }
+        metrics.recordOverload();
+        metrics.recordError(OVERLOADED.code());
+        return summary.id();
     }
 
     /** Fails the requests in progress, except for those whose commit may have begun. */
@@ -192,6 +214,7 @@ public final class RequestDispatcher {
         ActiveRequest state = request.state();
         state.runningQuery = new StatusEndpoints.RunningQuery(message.id(), login.userName(), request.query());
         requests.addRequest(state);
+        admission.recordAdmission();
         if (session == null) {
             state.connection = connection;
             connection.changeRequestCount(1);

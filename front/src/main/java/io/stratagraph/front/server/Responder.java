@@ -1,6 +1,7 @@
 package io.stratagraph.front.server;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledHeapByteBuf;
 import io.stratagraph.front.server.wire.DriverProfile;
@@ -145,7 +146,9 @@ abstract class Responder {
     private ByteBuf encodeResponse(WireResponse response) {
         // A heap buffer costs less than a pooled one, and needs no release if the attempt is abandoned.
         ByteBuf message = new UnpooledHeapByteBuf(
-                UnpooledByteBufAllocator.DEFAULT, estimateSize(response.results()), MAX_MESSAGE_BYTES);
+                UnpooledByteBufAllocator.DEFAULT,
+                estimateSize(response.results()) + ByteBufUtil.utf8MaxBytes(response.message()),
+                MAX_MESSAGE_BYTES);
         try {
             format.encodeResponse(response, message);
             return message;

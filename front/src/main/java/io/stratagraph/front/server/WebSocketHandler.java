@@ -140,6 +140,11 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     }
 
     private void dispatchMessage(ChannelHandlerContext context, WireFormat format, ByteBuf message, boolean text) {
+        UUID refusedId = connection.getLane().dispatcher().refuseBeforeDecoding(connection, format, message);
+        if (refusedId != null) {
+            new FrameResponder(format, refusedId, false, text).sendError(RequestDispatcher.OVERLOADED);
+            return;
+        }
         boolean oversized = message.readableBytes() > QueryLimits.MAX_REQUEST_BYTES;
         // Decoding a prefix of an oversized message fails, but finds the request id.
         ByteBuf content = oversized ? message.readSlice(MessageHeader.PREFIX_BYTES) : message;

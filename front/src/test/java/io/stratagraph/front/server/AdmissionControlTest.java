@@ -31,7 +31,7 @@ class AdmissionControlTest {
 
     @BeforeEach
     void endColdPhase() {
-        IntStream.range(0, AdmissionControl.COLD_REQUEST_COUNT).forEach(_ -> admission.tryAdmit(0, 0, Priority.READ));
+        IntStream.range(0, AdmissionControl.COLD_REQUEST_COUNT).forEach(_ -> admission.recordAdmission());
     }
 
     private long getQueueDelayNanos() {
@@ -45,6 +45,7 @@ class AdmissionControlTest {
                 int priority = random.nextInt(refusalCounts.length);
                 if (admission.tryAdmit(
                         nowNanos, arrivalTimes.size() + completionTimes.size(), Priority.values()[priority])) {
+                    admission.recordAdmission();
                     arrivalTimes.add(nowNanos);
                 } else {
                     refusalCounts[priority]++;
@@ -91,6 +92,20 @@ class AdmissionControlTest {
         Arrays.fill(refusalCounts, 0);
 
         runLoad(10_000, 3, 10, 100);
+
+        assertThat(refusalCounts).containsOnly(0);
+    }
+
+    @Test
+    void stopsRefusingAfterAPauseWhereRoundTripsAreLongAndWorkArrivesInBursts() {
+        noiseNanos = 30 * MILLISECOND;
+        reportsDelayAt = nanos -> nanos / RequestTable.TICK_NANOS % 2 == 0 || arrivalTimes.size() > 100;
+        runLoad(10_000, 8, 11, 130);
+        runLoad(300, 8, 0, 130);
+        runLoad(4_000, 8, 11, 130);
+        Arrays.fill(refusalCounts, 0);
+
+        runLoad(10_000, 8, 11, 130);
 
         assertThat(refusalCounts).containsOnly(0);
     }

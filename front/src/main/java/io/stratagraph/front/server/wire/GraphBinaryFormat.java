@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** GraphBinary 1, and the variant for Gremlin Console in which every result is its string form. */
 public final class GraphBinaryFormat implements WireFormat {
@@ -29,6 +30,11 @@ public final class GraphBinaryFormat implements WireFormat {
     @Override
     public WireRequest decodeRequest(ByteBuf input) {
         return new GraphBinaryDecoder(input).decodeRequest();
+    }
+
+    @Override
+    public @Nullable RequestSummary summarizeRequest(ByteBuf input) {
+        return RequestSummary.summarizeGraphBinary(input);
     }
 
     @Override

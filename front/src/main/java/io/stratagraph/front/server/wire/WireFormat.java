@@ -17,6 +17,11 @@ public interface WireFormat {
      */
     WireRequest decodeRequest(ByteBuf input);
 
+    /** Returns null if only {@link #decodeRequest} can tell what {@code input} is. Consumes nothing. */
+    default @Nullable RequestSummary summarizeRequest(ByteBuf input) {
+        return null;
+    }
+
     void encodeResponse(WireResponse response, ByteBuf output) throws IOException;
 
     /** Joins encoded responses that differ from {@code emptyResponse} only by having results, without copying those. */
