@@ -82,8 +82,12 @@ final class EdgeTable {
     }
 
     private boolean mayBeStored(EdgeRecord edge) {
-        return names.mayBeStored(edge.key().label())
-                && edge.properties().keySet().stream().allMatch(names::mayBeStored);
+        for (String key : edge.properties().keySet()) {
+            if (!names.mayBeStored(key)) {
+                return false;
+            }
+        }
+        return names.mayBeStored(edge.key().label());
     }
 
     /** Moves a stored half to the list that the current layout prescribes, in all snapshots. */

@@ -70,10 +70,18 @@ final class BlockerSearch {
         if (writer.getCommitTimestamp() <= readTimestamp) {
             Version version = new Version(writer.getCommitTimestamp(), writer.prepared.getId());
             for (Mutation mutation : footprint.getWrites()) {
-                writes.add(new UnappliedWrite(version, mutation));
+                if (mayChangeResult(mutation)) {
+                    writes.add(new UnappliedWrite(version, mutation));
+                }
             }
             firstWriter = firstWriter == null ? writer : firstWriter;
         }
         return true;
+    }
+
+    private boolean mayChangeResult(Mutation mutation) {
+        return operation instanceof ReadOperation.Vertices
+                ? !(mutation instanceof Mutation.AddEdge)
+                : !(mutation instanceof Mutation.SetProperty);
     }
 }

@@ -1,0 +1,91 @@
+package io.stratagraph.protocol.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stratagraph.protocol.cluster.MetadataProtocol.Grant;
+import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampResponse;
+import io.stratagraph.protocol.cluster.MetadataProtocol.Voter;
+import io.stratagraph.runtime.Futures;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Node a grants timestamps in term 5. Node c is recovering, so only the response of b can confirm them. */
+class TimestampClientTest {
+    private static final long TERM = 5;
+    private static final long INCARNATION = 7;
+    private static final long ACTIVATION_INDEX = 10;
+    private static final List<Voter> VOTERS = ScriptedReplicas.NAMES.stream()
+            .map(name -> new Voter(name, INCARNATION, ACTIVATION_INDEX - 1))
+            .toList();
+
+    private final ScriptedReplicas replicas = new ScriptedReplicas();
+    private final TimestampClient client = new TimestampClient(replicas.runtime, replicas.view);
+    private TimestampResponse followerResponse =
+            new TimestampResponse(TERM, INCARNATION, ACTIVATION_INDEX, null, List.of());
+    private long lastTimestamp;
+
+    TimestampClientTest() {
+        replicas.registerHandler(
+                MetadataProtocol.GET_TIMESTAMP,
+                (name, request) -> CompletableFuture.completedFuture(
+                        switch (name) {
+                            case "a" -> grantTimestamp(request.floor());
+                            case "b" -> followerResponse;
+                            default -> new TimestampResponse(TERM, INCARNATION, 0, null, List.of());
+                        }));
+    }
+
+    @Test
+    void givesWaitingCallersOneTimestampAboveAllTheirFloors() {
+        List<Long> timestamps = replicas.callAndWait(
+                () -> Futures.collectAll(List.of(client.getTimestampAbove(100), client.getTimestampAbove(0))));
+
+        assertThat(timestamps).containsExactly(101L, 101L);
+        assertThat(client.getLeaderName()).isEqualTo("a");
+    }
+
+    @Test
+    void startsAnotherRoundForACallerThatArrivesAfterTheGrant() {
+        CompletableFuture<Long> first =
+                Futures.callOnLoop(replicas.runtime.getLoop(), () -> client.getTimestampAbove(0));
+        replicas.simulation.runUntil(() -> lastTimestamp == 1);
+
+        assertThat(first).isNotDone();
+        assertThat(replicas.callAndWait(() -> client.getTimestampAbove(0))).isEqualTo(2);
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({"a higher term, 6, 7, 10", "another incarnation, 5, 8, 10", "a superseded activation, 5, 7, 9"})
+    void acceptsNoConfirmationWith(String defect, long term, long incarnation, long activationIndex) {
+        followerResponse = new TimestampResponse(term, incarnation, activationIndex, null, List.of());
+
+        assertThatThrownBy(() -> replicas.callAndWait(() -> client.getTimestampAbove(0)), defect)
+                .hasMessageContainingAll("RETRYABLE", "no confirmed leader");
+        assertThat(client.getLatestTimestamp()).isZero();
+    }
+
+    @Test
+    void repeatsRoundsUntilAMajorityResponds() {
+        replicas.getNode("b").pause();
+        CompletableFuture<Long> timestamp =
+                Futures.callOnLoop(replicas.runtime.getLoop(), () -> client.getTimestampAbove(0));
+        replicas.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(client.hasLastRoundFailed()).isTrue();
+
+        replicas.getNode("b").resume();
+
+        assertThat(replicas.simulation.await(timestamp)).isEqualTo(lastTimestamp);
+        assertThat(client.hasLastRoundFailed()).isFalse();
+    }
+
+    private TimestampResponse grantTimestamp(long floor) {
+        lastTimestamp = Math.max(lastTimestamp, floor) + 1;
+        return new TimestampResponse(
+                TERM, INCARNATION, ACTIVATION_INDEX, new Grant(lastTimestamp, VOTERS, null), List.of());
+    }
+}
