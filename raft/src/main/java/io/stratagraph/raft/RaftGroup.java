@@ -39,6 +39,9 @@ public interface RaftGroup {
 
     long getTerm();
 
+    /** Returns the last entry that is committed and durable here, and so waits only to be applied. */
+    long getApplicableIndex();
+
     /** Returns the name of the node that is believed to lead, or null. */
     @Nullable
     String getLeaderName();

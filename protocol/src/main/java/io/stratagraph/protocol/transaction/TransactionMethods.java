@@ -87,7 +87,7 @@ public final class TransactionMethods {
                         reader.readBoolean()));
     }
 
-    /** A participant's vote, and how long the oldest task of the commit class has been queued on its loop. */
+    /** A participant's vote, and how long commits currently wait for its loop. */
     public record PrepareResponse(TransactionStatus status, long queueDelayMillis) {
         public PartitionRouter.@Nullable Redirect toRedirect() {
             return status.toRedirect();

@@ -172,9 +172,8 @@ public final class DefaultRaftHost implements RaftHost {
         }
     }
 
-    /** Queues {@code task} behind the commits that have arrived, and ahead of all reads. */
     void enqueueApplyTask(Runnable task) {
-        loop.execute(WorkClass.COMMIT, () -> runGuarded(task));
+        loop.execute(WorkClass.APPLY, () -> runGuarded(task));
     }
 
     /** Returns one group's share of the loop's memory. It bounds the group's unapplied entries, and its cached ones. */

@@ -110,6 +110,11 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
     }
 
     @Override
+    public long getApplicableIndex() {
+        return applier.getApplicableIndex();
+    }
+
+    @Override
     public long getTerm() {
         return replica.getTerm();
     }

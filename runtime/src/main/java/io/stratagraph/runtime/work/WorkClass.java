@@ -4,7 +4,10 @@ package io.stratagraph.runtime.work;
 public enum WorkClass {
     /** Raft, timestamps and heartbeats. */
     CONSENSUS,
-    /** Prepares, decisions and transaction recovery, which other requests may be waiting for. */
+
+    /** Applying log entries. A task applies a bounded batch, so its rate would fall as a shared queue grew. */
+    APPLY,
+    /** Prepares, decisions, transaction recovery, read barriers and index pulls, which other requests may be waiting for. */
     COMMIT,
     /** A request that has done little work so far. */
     SHORT_READ,

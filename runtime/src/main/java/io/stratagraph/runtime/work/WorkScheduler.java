@@ -12,7 +12,8 @@ import java.util.stream.Stream;
  */
 public final class WorkScheduler {
     private static final long CONSENSUS_QUANTUM_NANOS = 4_000_000;
-    private static final long COMMIT_QUANTUM_NANOS = 2_000_000;
+    private static final long APPLY_QUANTUM_NANOS = 1_000_000;
+    private static final long COMMIT_QUANTUM_NANOS = 1_000_000;
     private static final long SHORT_READ_QUANTUM_NANOS = 1_000_000;
     private static final long BACKGROUND_QUANTUM_NANOS = 150_000;
 
@@ -51,6 +52,7 @@ public final class WorkScheduler {
     /** Runs one quantum of each class but the last. */
     public void runForegroundTasks() {
         runQuantum(WorkClass.CONSENSUS, CONSENSUS_QUANTUM_NANOS);
+        runQuantum(WorkClass.APPLY, APPLY_QUANTUM_NANOS);
         runQuantum(WorkClass.COMMIT, COMMIT_QUANTUM_NANOS);
         runQuantum(WorkClass.SHORT_READ, SHORT_READ_QUANTUM_NANOS);
     }

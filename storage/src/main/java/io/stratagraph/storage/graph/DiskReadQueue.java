@@ -119,7 +119,7 @@ final class DiskReadQueue {
 
     private Lane getLane(WorkClass workClass) {
         return switch (workClass) {
-            case CONSENSUS, COMMIT -> commits;
+            case CONSENSUS, APPLY, COMMIT -> commits;
             case SHORT_READ -> shortReads;
             case BACKGROUND -> background;
         };

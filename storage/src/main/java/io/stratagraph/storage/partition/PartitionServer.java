@@ -13,12 +13,14 @@ import io.stratagraph.protocol.storage.StorageMethods.EdgeOrderProgress;
 import io.stratagraph.protocol.storage.StorageMethods.EdgeOrderRequest;
 import io.stratagraph.protocol.storage.StorageMethods.LabelCountsResponse;
 import io.stratagraph.protocol.transaction.TransactionMethods;
+import io.stratagraph.protocol.transaction.TransactionMethods.PrepareRequest;
+import io.stratagraph.protocol.transaction.TransactionMethods.PrepareResponse;
 import io.stratagraph.protocol.transaction.TransactionMethods.ResolveRequest;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.Rpc;
-import io.stratagraph.runtime.work.WorkClass;
+import io.stratagraph.runtime.RpcPeer;
 import io.stratagraph.storage.partition.leader.PartitionLeader;
 import io.stratagraph.storage.partition.lock.AdvisoryLocks;
 import io.stratagraph.storage.partition.state.PartitionState;
@@ -45,13 +47,7 @@ final class PartitionServer {
         AdvisoryLocks advisoryLocks = new AdvisoryLocks(runtime.getLoop());
         rpc.register(TransactionMethods.ACQUIRE_ADVISORY_LOCK, (_, lock) -> advisoryLocks.acquire(lock));
         rpc.registerOneWay(TransactionMethods.RELEASE_ADVISORY_LOCK, (_, lock) -> advisoryLocks.release(lock));
-        rpc.register(
-                TransactionMethods.PREPARE,
-                (peer, request) -> callLeader(request.partition(), leader -> leader.prepares.prepare(peer, request))
-                        .thenApply(status -> new TransactionMethods.PrepareResponse(
-                                status,
-                                TimeUnit.NANOSECONDS.toMillis(
-                                        runtime.getLoop().getQueueDelayNanos(WorkClass.COMMIT)))));
+        rpc.register(TransactionMethods.PREPARE, this::prepare);
         rpc.register(
                 TransactionMethods.FENCE,
                 (_, request) -> callLeader(request.partition(), leader -> leader.prepares.fence(request.key())));
@@ -79,6 +75,17 @@ final class PartitionServer {
         return leader == null
                 ? new RecoveryMethods.NotLeader(host.getLeaderHint(request.partition()))
                 : leader.recovery.advanceRecovery(request.step());
+    }
+
+    private CompletableFuture<PrepareResponse> prepare(RpcPeer peer, PrepareRequest request) {
+        PartitionLeader leader = host.findLeader(request.partition());
+        return leader == null
+                ? completedFuture(new PrepareResponse(
+                        new TransactionStatus.NotLeader(host.getLeaderHint(request.partition())), 0))
+                : leader.prepares
+                        .prepare(peer, request)
+                        .thenApply(status -> new PrepareResponse(
+                                status, TimeUnit.NANOSECONDS.toMillis(leader.term.getQueueDelayNanos())));
     }
 
     private CompletableFuture<TransactionStatus> callLeader(

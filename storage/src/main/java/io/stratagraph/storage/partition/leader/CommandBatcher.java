@@ -39,6 +39,7 @@ final class CommandBatcher {
         long applyBytes;
 
         long index;
+        long proposalNanos;
     }
 
     private final EventLoop loop;
@@ -50,6 +51,7 @@ final class CommandBatcher {
     /** When the oldest command of {@link #unproposed} is due. */
     private long dueNanos;
 
+    private long applyLagNanos;
     private boolean isFlushScheduled;
     private boolean isTimerScheduled;
     private boolean isRetryScheduled;
@@ -97,7 +99,17 @@ final class CommandBatcher {
     @Nullable
     List<Command> takeProposed(long index) {
         Entry entry = unapplied.remove(index);
-        return entry == null ? null : entry.commands;
+        if (entry == null) {
+            return null;
+        }
+        Entry newest = unapplied.get(group.getApplicableIndex());
+        applyLagNanos = newest == null ? 0 : newest.proposalNanos - entry.proposalNanos;
+        return entry.commands;
+    }
+
+    /** Returns by how much the proposal of the last applied entry preceded that of the newest one that could be applied then. */
+    long getApplyLagNanos() {
+        return applyLagNanos;
     }
 
     /** Like {@link #takeProposed}, for an entry that is applied later. */
@@ -173,6 +185,7 @@ final class CommandBatcher {
                 scheduleRetry();
                 return;
             }
+            entry.proposalNanos = loop.getNanos();
             unapplied.put(entry.index, unproposed.removeFirst());
             metrics.logEntries.increment();
         }

@@ -8,6 +8,7 @@ import io.stratagraph.protocol.index.IntentBatch;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.runtime.Cancellable;
+import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.storage.partition.lock.LockTable;
 import io.stratagraph.storage.partition.lock.PendingTransaction;
 import io.stratagraph.storage.partition.lock.WaitList;
@@ -62,6 +63,11 @@ public final class LeaderTerm {
 
     long getNanos() {
         return context.loop().getNanos();
+    }
+
+    /** Returns how long a commit waits for this loop, before its handler runs and before its entry is applied. */
+    public long getQueueDelayNanos() {
+        return context.loop().getQueueDelayNanos(WorkClass.COMMIT) + batcher.getApplyLagNanos();
     }
 
     List<String> getVoters() {

@@ -191,7 +191,7 @@ public final class EntryPreloader {
         if (state.hasPartialCommit()
                 || (writer.getWrittenIndex() == state.getAppliedIndex() && !writer.isCapturePending())) {
             state.applySlice(commit, sliceSize);
-            loop.execute(WorkClass.COMMIT, onReady);
+            loop.execute(WorkClass.APPLY, onReady);
         } else {
             // A partial commit is never written, so a Raft snapshot that is opened meanwhile needs this state in the
             // store.
