@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 /** The leader of partition 0 is offered about twice the commits that it can handle, each of which also writes to partition 1. */
 class CongestedPartitionTest {
     private static final int COMMIT_COUNT = 9_000;
-private static final Duration COMMIT_INTERVAL = Duration.ofNanos(333_000);
+    private static final Duration COMMIT_INTERVAL = Duration.ofNanos(333_000);
 
     private final StorageCluster cluster = new StorageCluster(1);
     private final List<StorageClient> lanes =
@@ -32,9 +32,9 @@ private static final Duration COMMIT_INTERVAL = Duration.ofNanos(333_000);
                 .toList();
         IntStream.range(0, 3).forEach(partition -> cluster.moveLeader(partition, cluster.nodes.get(partition)));
         // The send interval keeps Raft's messages a small part of the work.
-LoopConditions paced = new LoopConditions(Duration.ofNanos(2_000), Duration.ofMillis(8), 1024, 256 << 20);
-cluster.nodes.forEach(node -> node.setLoopConditions(paced));
-cluster.getLeader(0).setLoopConditions(paced.withMaxTaskTime(Duration.ofNanos(600_000)));
+        LoopConditions paced = new LoopConditions(Duration.ofNanos(2_000), Duration.ofMillis(8), 1024, 256 << 20);
+        cluster.nodes.forEach(node -> node.setLoopConditions(paced));
+        cluster.getLeader(0).setLoopConditions(paced.withMaxTaskTime(Duration.ofNanos(600_000)));
         List<CompletableFuture<CommitResult>> congested = new ArrayList<>();
         List<CompletableFuture<CommitResult>> others = new ArrayList<>();
         long timestamp = client.getTimestamp();
@@ -43,8 +43,8 @@ cluster.getLeader(0).setLoopConditions(paced.withMaxTaskTime(Duration.ofNanos(60
         for (int index = 0; index < COMMIT_COUNT; index++) {
             StorageClient lane = lanes.get(index % lanes.size());
             if (index % 101 == 0) {
-lane.submit(lane.view::getTimestamp);
-}
+                lane.submit(lane.view::getTimestamp);
+            }
             congested.add(lane.startCommit(
                     timestamp, List.of(), setValue(vertices.get(0), index), setValue(vertices.get(1), index)));
             if (index % 25 == 0) {
