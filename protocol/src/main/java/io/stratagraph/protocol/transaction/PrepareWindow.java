@@ -4,8 +4,8 @@ import io.stratagraph.protocol.cluster.CongestionWindow;
 import io.stratagraph.protocol.transaction.TransactionMethods.PrepareResponse;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +23,10 @@ final class PrepareWindow {
 
     private final EventLoop loop;
     private final CongestionWindow window;
-    private final SequencedSet<CompletableFuture<Boolean>> waiters = new LinkedHashSet<>();
+
+    /** Those behind the first may have timed out. */
+    private final Deque<CompletableFuture<Boolean>> waiters = new ArrayDeque<>();
+
     private int openCount;
 
     PrepareWindow(EventLoop loop) {
@@ -40,8 +43,10 @@ final class PrepareWindow {
         CompletableFuture<Boolean> waiter = new CompletableFuture<>();
         waiters.add(waiter);
         Cancellable timer = loop.schedule(Math.max(0, timeoutNanos), () -> {
-            waiters.remove(waiter);
             waiter.complete(false);
+            while (!waiters.isEmpty() && waiters.getFirst().isDone()) {
+                waiters.removeFirst();
+            }
         });
         return waiter.whenComplete((_, _) -> timer.cancel());
     }
