@@ -44,6 +44,7 @@ final class HeavyQueryScheduler {
     private static final long MAX_TIMER_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final EventLoop loop;
+    private final LargeQueryQueue runnableTasks;
 
     private final Slot largeSlot = new Slot();
 
@@ -58,6 +59,7 @@ final class HeavyQueryScheduler {
 
     HeavyQueryScheduler(EventLoop loop) {
         this.loop = loop;
+        this.runnableTasks = new LargeQueryQueue(task -> loop.execute(WorkClass.BACKGROUND, task));
         this.windowStartNanos = loop.getNanos();
         this.busyUntilNanos = windowStartNanos;
         this.nextTaskNanos = windowStartNanos - BURST_NANOS;
@@ -154,7 +156,7 @@ final class HeavyQueryScheduler {
         @Override
         public void execute(Runnable newTask) {
             if (request.getWorkUnits() < LARGE_WORK_UNITS && request.getCancellation() == null) {
-                loop.execute(WorkClass.BACKGROUND, newTask);
+                runnableTasks.submitTask(request, newTask);
                 return;
             }
             task = newTask;
@@ -194,7 +196,7 @@ final class HeavyQueryScheduler {
         private void startTask() {
             Runnable started = Objects.requireNonNull(task);
             task = null;
-            loop.execute(WorkClass.BACKGROUND, () -> runTask(started));
+            runnableTasks.submitTask(request, () -> runTask(started));
         }
 
         private void runTask(Runnable started) {
