@@ -65,8 +65,10 @@ final class ItemReduction implements Expression {
             }
         }
         Object result = ReduceOperator.getResult(reduction, accumulator);
-        // A folded list must stay within the limits of a value.
-        context.measureValue(result);
+        if (reduction == Reduction.FOLD) {
+            // The list must stay within the limits of a value.
+            context.measureValue(result);
+        }
         return result;
     }
 

@@ -72,6 +72,14 @@ public final class CanonicalValues {
         if (value == null || value instanceof String || value instanceof Long || value instanceof Integer) {
             return true;
         }
+        if (value instanceof ArrayList<?> members) {
+            for (int index = 0; index < members.size(); index++) {
+                if (!isCanonical(members.get(index))) {
+                    return false;
+                }
+            }
+            return true;
+        }
         return switch (value) {
             case Double number -> !number.equals(NEGATIVE_DOUBLE_ZERO);
             case Float number -> !number.equals(NEGATIVE_FLOAT_ZERO);

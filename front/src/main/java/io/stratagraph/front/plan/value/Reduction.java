@@ -44,6 +44,9 @@ public enum Reduction {
 
     /** Evaluates the step with {@code Scope.local}. */
     public @Nullable Object reduceItems(@Nullable Object value) {
+        if (this == COUNT && value instanceof ArrayList<?> list) {
+            return (long) list.size();
+        }
         Collection<?> items = Values.getItems(value);
         Accumulator accumulator = createAccumulator();
         if (items instanceof BulkSet<?> bulkSet) {
@@ -126,7 +129,7 @@ public enum Reduction {
     }
 
     private static final class ListAccumulator implements Accumulator {
-        private final List<@Nullable Object> items = new ArrayList<>();
+        private final List<@Nullable Object> items = new ArrayList<>(4);
 
         @Override
         public void addValue(@Nullable Object value, long bulk) {

@@ -170,7 +170,12 @@ public final class Values {
             return byteCount;
         }
         if (value instanceof ArrayList<?> items) {
-            return sumBytes(items, depth + 1);
+            // An iterator's calls are not inlined here, since all kinds of collection share them.
+            long byteCount = ENTRY_BYTES;
+            for (int index = 0; index < items.size(); index++) {
+                byteCount = checkSize(byteCount + estimateBytes(items.get(index), depth + 1));
+            }
+            return byteCount;
         }
         if (value instanceof HashMap<?, ?> map) {
             return sumEntryBytes(map, depth + 1);
