@@ -137,3 +137,18 @@ These are inferences from the runs above, in the order in which we expect to mee
 4. Timestamps. Each lane asks five metadata replicas once per tick, so their packet rate grows with the lanes. One relay
    per group of front servers would bound it.
 5. The cluster map is sent whole on each change, and the loader's batches must grow with the partition count.
+
+## Thirty machines after the hot vertex's feedback was removed
+
+Commit `6b3d21b7` on 10 front, 15 storage and 5 index machines, with 30 million edges and three client retries. Single runs of 12 to 32 s. One storage machine lost two cores to its host, and the
+cluster moved its leaderships away during the load.
+
+| Offered per second | Completed | Per core | Traversal p50, p99 in ms |
+| --- | --- | --- | --- |
+| 147,500 | All | 4,216, from 3,412 | 69, 184 |
+| 185,000 | 184,787; failures only in the first 4 s | 5,009 | 88; under 420 after those |
+| 280,000 | 222,463, from 148,994 of 260,000. No election | 5,087 | 1,647, failures |
+| 110,000 with `--hot-key-percent 9`, which gives the hottest keys about their rate on 120 machines | All | 3,183 | 56, 132 |
+| 110,000, with 60 ms of delay on one storage node | All | 3,415 | p99 was about 240 ms for 7 s, and 100 after |
+
+A storage machine's loops took 0.87 cores at 75,000/s and 1.18 at 185,000/s, so most of their cost is fixed, and they waited for a core about as long as they ran.
