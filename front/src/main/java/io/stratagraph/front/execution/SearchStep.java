@@ -27,6 +27,7 @@ final class SearchStep implements WindowOperator.Step {
     private final Search node;
     private final GraphReader reader;
     private final VertexQuery query;
+    private final boolean keepsRecords;
 
     SearchStep(Scope scope, Search node) {
         this.scope = scope;
@@ -36,6 +37,7 @@ final class SearchStep implements WindowOperator.Step {
         if (node.order() != null) {
             keys = keys.addDemand(new KeyDemand(true, List.of(node.order().key())));
         }
+        this.keepsRecords = keys.needsRecord();
         this.query = new VertexQuery(node.filter().labels(), node.filter().filters(), true, keys.keys());
     }
 
@@ -109,7 +111,9 @@ final class SearchStep implements WindowOperator.Step {
         for (VertexRecord record : page.items()) {
             VertexValue vertex = new VertexValue(record.id());
             if (node.filter().testKeys(record) && node.filter().testId(vertex)) {
-                scope.context.graph.getRecordCache().addRecord(vertex, record, query.propertyKeys());
+                if (keepsRecords) {
+                    scope.context.graph.getRecordCache().addRecord(vertex, record, query.propertyKeys());
+                }
                 vertices.add(vertex);
                 // An index may list a vertex with several values before its position in the sort.
                 matchCount += order == null || record.getValues(order.key()).size() <= 1 ? 1 : 0;
