@@ -22,6 +22,7 @@ public final class JvmOptions {
     private static final double DEFAULT_HEAP_PERCENTAGE = 45;
     private static final int NATIVE_TRIM_INTERVAL_MILLIS = 20_000;
     private static final long MAX_YOUNG_MEBIBYTES = 1024;
+    private static final long MIN_FRONT_YOUNG_MEBIBYTES = 64;
     private static final Path HUGE_PAGE_SETTING = Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
 
     /** Less inlining and fewer loop optimizations halve a storage node's compile time; see journal/storage-cpu.md. */
@@ -105,8 +106,16 @@ public final class JvmOptions {
             options.add("-XX:InitialRAMPercentage=0");
         } else {
             // Short pauses, and no page faults from a heap that keeps changing its size.
-            options.add("-Xmn" + Math.clamp((estimateHeapBytes(overrides) >> 20) / 4, 1, MAX_YOUNG_MEBIBYTES) + "m");
-            options.addAll(List.of("-XX:MaxTenuringThreshold=2", "-XX:MaxHeapFreeRatio=100"));
+            long youngMebibytes = Math.clamp((estimateHeapBytes(overrides) >> 20) / 4, 1, MAX_YOUNG_MEBIBYTES);
+            if (role == NodeRole.FRONT) {
+                // The young generation shrinks while heavy queries keep what they allocate; see journal/isolation.md.
+                options.add("-XX:NewSize=" + Math.min(youngMebibytes, MIN_FRONT_YOUNG_MEBIBYTES) + "m");
+                options.add("-XX:MaxNewSize=" + youngMebibytes + "m");
+                options.addAll(List.of("-XX:MaxGCPauseMillis=10", "-XX:MaxTenuringThreshold=1"));
+            } else {
+                options.addAll(List.of("-Xmn" + youngMebibytes + "m", "-XX:MaxTenuringThreshold=2"));
+            }
+            options.add("-XX:MaxHeapFreeRatio=100");
             if (role == NodeRole.STORAGE) {
                 // The JVM lowers this to the maximum heap size.
                 options.add("-XX:InitialRAMPercentage=100");
