@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +33,7 @@ public final class QueryDriver {
     private static final long MAX_INLINE_WORK_UNITS = RequestContext.SHORT_READ_WORK_UNITS / 5;
 
     private final EventLoop loop;
-    private final Executor backgroundExecutor;
+
     private final RequestContext request;
     private final QueryContext context;
 
@@ -49,13 +48,7 @@ public final class QueryDriver {
     private boolean hasNewEvent;
 
     private QueryDriver(
-            QueryPlan plan,
-            GraphTransaction transaction,
-            EventLoop loop,
-            RequestContext request,
-            ResultSink sink,
-            Executor backgroundExecutor) {
-        this.backgroundExecutor = backgroundExecutor;
+            QueryPlan plan, GraphTransaction transaction, EventLoop loop, RequestContext request, ResultSink sink) {
         this.loop = loop;
         this.request = request;
         this.context = new QueryContext(plan, transaction, loop.getRandom(), request, this::resumeQuery);
@@ -68,18 +61,7 @@ public final class QueryDriver {
      */
     public static CompletableFuture<Void> start(
             QueryPlan plan, GraphTransaction transaction, EventLoop loop, RequestContext request, ResultSink sink) {
-        return start(plan, transaction, loop, request, sink, slice -> loop.execute(WorkClass.BACKGROUND, slice));
-    }
-
-    /** Like the other overload. Once the request is background work, {@code backgroundExecutor} runs its slices on {@code loop}. */
-    public static CompletableFuture<Void> start(
-            QueryPlan plan,
-            GraphTransaction transaction,
-            EventLoop loop,
-            RequestContext request,
-            ResultSink sink,
-            Executor backgroundExecutor) {
-        QueryDriver driver = new QueryDriver(plan, transaction, loop, request, sink, backgroundExecutor);
+        QueryDriver driver = new QueryDriver(plan, transaction, loop, request, sink);
         request.addCancelListener(driver.cancelListener);
         driver.resumeQuery();
         return driver.completion;
@@ -138,12 +120,14 @@ public final class QueryDriver {
     }
 
     private boolean isPastInlineWork() {
-        return request.getWorkClass() == WorkClass.BACKGROUND || request.getWorkUnits() > MAX_INLINE_WORK_UNITS;
+        return request.getWorkClass() == WorkClass.BACKGROUND
+                || request.isPaced()
+                || request.getWorkUnits() > MAX_INLINE_WORK_UNITS;
     }
 
     private void queueSlice() {
-        if (request.getWorkClass() == WorkClass.BACKGROUND) {
-            backgroundExecutor.execute(this::runSlice);
+        if (request.getWorkClass() == WorkClass.BACKGROUND || request.isPaced()) {
+            request.executeInBackground(loop::execute, this::runSlice);
         } else {
             loop.execute(isPastInlineWork() ? WorkClass.BACKGROUND : request.getWorkClass(), this::runSlice);
         }

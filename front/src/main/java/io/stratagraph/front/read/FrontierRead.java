@@ -39,6 +39,9 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
     /** Decoding this much takes about a millisecond. */
     private static final int MAX_INLINE_DECODE_BYTES = 64 << 10;
 
+    /** Edges of this size take half a megabyte of heap. A hundred heavy queries that start together must not all decode them. */
+    private static final int MAX_INLINE_EDGE_BYTES = 32 << 10;
+
     private static final int BYTES_PER_WORK_UNIT = 32;
 
     /** Smaller reads are bounded by the number of requests alone. */
@@ -56,6 +59,7 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
     private final @Nullable Function<K, V> postponedValueFactory;
     private final byte[] template;
     private final int keyCost;
+    private final boolean readsEdges;
 
     /** Links the keys of each partition; see {@link KeySplitter}. */
     private final int[] nextKeyIndexes;
@@ -96,6 +100,7 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
         this.template = batcher.getTemplate(operation);
         this.keyCost =
                 operation instanceof ReadOperation.Adjacency read && read.cursor() != null ? CONTINUATION_COST : 1;
+        this.readsEdges = operation instanceof ReadOperation.Adjacency;
         this.nextKeyIndexes = new int[keys.size()];
     }
 
@@ -128,7 +133,7 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
             return;
         }
         Part part = receivedParts.get(partIndex);
-        batcher.getLoop().execute(WorkClass.BACKGROUND, () -> {
+        context.executeInBackground(batcher.getLoop()::execute, () -> {
             try {
                 context.throwIfCancelled();
                 part.decodeResult(getValues());
@@ -278,7 +283,8 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
 
         @Override
         void continueRead() {
-            if (undecodedBytes > MAX_INLINE_DECODE_BYTES && context.getWorkClass() == WorkClass.BACKGROUND) {
+            if ((undecodedBytes > MAX_INLINE_DECODE_BYTES && context.getWorkClass() == WorkClass.BACKGROUND)
+                    || (undecodedBytes > MAX_INLINE_EDGE_BYTES && readsEdges && context.isSheddable())) {
                 decodeInBackground(0);
             } else {
                 finishRound();

@@ -34,6 +34,7 @@ public final class ReadBatcher implements ReadLoad {
     private final ClusterView view;
     private final ReadPolicy policy;
     private final Counter resendCounter;
+    private final PacedReads pacedReads;
     private final TemplateCache<ReadOperation, byte[]> templates = new TemplateCache<>();
 
     /** The short reads of partition {@code p} are at index {@code 2 * p}, and its background reads follow. */
@@ -47,6 +48,7 @@ public final class ReadBatcher implements ReadLoad {
         this.runtime = runtime;
         this.view = view;
         this.policy = policy;
+        this.pacedReads = new PacedReads(runtime.getLoop(), this::enqueuePart);
         this.resendCounter = Counter.builder("stratagraph.front.reads.resent")
                 .description("Reads sent again because their replica redirected them or became unreachable")
                 .register(runtime.getMeterRegistry());
@@ -69,8 +71,16 @@ public final class ReadBatcher implements ReadLoad {
         return waitingReadCount;
     }
 
-    /** Sends {@code part} with the next frame for its replica. */
+    /** Sends {@code part} with the next frame for its replica, unless its request is paced. */
     void add(ReadPart part) {
+        if (part.getContext().isPaced()) {
+            pacedReads.addPart(part);
+        } else {
+            enqueuePart(part);
+        }
+    }
+
+    private void enqueuePart(ReadPart part) {
         int index = 2 * part.getPartition() + (part.getContext().getWorkClass() == WorkClass.BACKGROUND ? 1 : 0);
         while (queues.size() <= index) {
             int partition = queues.size() / 2;

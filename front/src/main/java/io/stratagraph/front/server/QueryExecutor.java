@@ -115,7 +115,7 @@ final class QueryExecutor {
             QueryRequest request, GraphTransaction transaction, ResultStream stream) {
         if (request.compilation() instanceof Compilation.Planned(QueryPlan plan)) {
             HeavyQueryScheduler.Query tasks = heavyQueries.openQuery(request.context());
-            return QueryDriver.start(plan, transaction, loop, request.context(), stream, tasks)
+            return QueryDriver.start(plan, transaction, loop, request.context(), stream)
                     .whenComplete((_, _) -> tasks.close());
         }
         Compilation.Fallback fallback = (Compilation.Fallback) request.compilation();

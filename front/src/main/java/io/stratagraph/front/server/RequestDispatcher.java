@@ -228,9 +228,7 @@ public final class RequestDispatcher {
             listener.accept(error);
             long endNanos = loop.getNanos();
             rpc.recordClientRequest(endNanos - state.getStartNanos());
-            if (request.context().getWorkClass() != WorkClass.BACKGROUND) {
-                heavyQueries.recordShortRequest(endNanos);
-            }
+            heavyQueries.recordRequest(request.context(), endNanos);
             metrics.recordCompletion(
                     request,
                     state.getStartNanos(),

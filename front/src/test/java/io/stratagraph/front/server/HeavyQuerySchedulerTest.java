@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class HeavyQuerySchedulerTest {
     private static final Duration READ_LATENCY = Duration.ofMillis(1);
-    private static final Duration TIME_SLICE = Duration.ofNanos(HeavyQueryScheduler.LARGE_TIME_SLICE_NANOS);
+    private static final Duration TIME_SLICE = Duration.ofNanos(HeavyQueryScheduler.TIME_SLICE_NANOS);
 
     private final Simulation simulation = new Simulation(1);
     private final EventLoop loop = simulation.addNode("front").start().getLoop();
@@ -83,13 +83,41 @@ class HeavyQuerySchedulerTest {
     }
 
     @Test
+    void pacesABurstOfModerateQueriesOnATransactionalLaneAndServesALaterOneEarly() {
+        startRequests(WorkClass.SHORT_READ, 2_000);
+        List<EndlessQuery> burst =
+                Stream.generate(() -> new EndlessQuery(100_000)).limit(150).toList();
+        simulation.runFor(TIME_SLICE.dividedBy(2));
+        assertThat(burst).allMatch(query -> query.request.isPaced());
+        assertThat(pool.getReservedBytes()).isLessThan(2 * HeavyQueryScheduler.MAX_GROWTH_BYTES_PER_SECOND);
+
+        EndlessQuery later = new EndlessQuery(0);
+        simulation.runFor(TIME_SLICE.multipliedBy(2));
+
+        assertThat(later.taskCount).isPositive();
+        assertThat(burst).filteredOn(query -> query.taskCount > 0).hasSizeBetween(2, 20);
+    }
+
+    @Test
+    void delaysNoModerateQueryWhereSuchQueriesArePartOfTheWorkload() {
+        startRequests(WorkClass.SHORT_READ, 2_000);
+        startRequests(WorkClass.BACKGROUND, 100);
+        List<EndlessQuery> queries =
+                Stream.generate(() -> new EndlessQuery(1 << 20)).limit(20).toList();
+
+        simulation.runFor(READ_LATENCY.multipliedBy(100));
+
+        assertThat(queries).allMatch(query -> query.taskCount > 90 && !query.request.isPaced());
+    }
+
+    @Test
     void limitsTheGrowthOfMemoryOnlyWhileShortRequestsArrive() {
         Cancellable shortRequests = startShortRequests();
         startLargeQueries(20, 100_000);
 
         simulation.runFor(Duration.ofSeconds(5));
         long bytesPerSecond = HeavyQueryScheduler.MAX_GROWTH_BYTES_PER_SECOND;
-        assertThat(pool.getReservedBytes()).isBetween(4 * bytesPerSecond, 6 * bytesPerSecond);
+        assertThat(pool.getReservedBytes()).isBetween(5 * bytesPerSecond, 7 * bytesPerSecond);
 
         shortRequests.cancel();
         simulation.runFor(Duration.ofSeconds(1));
@@ -108,9 +136,15 @@ class HeavyQuerySchedulerTest {
         assertThat(queries).allMatch(query -> query.hasEnded);
     }
 
+    /** Makes the lane busy, but not transactional. */
     private Cancellable startShortRequests() {
-        Cancellable requests =
-                loop.scheduleRepeating(READ_LATENCY.toNanos(), () -> scheduler.recordShortRequest(loop.getNanos()));
+        return startRequests(WorkClass.SHORT_READ, 500);
+    }
+
+    private Cancellable startRequests(WorkClass workClass, int rate) {
+        RequestContext request = new RequestContext(pool, workClass, Long.MAX_VALUE);
+        Cancellable requests = loop.scheduleRepeating(
+                Duration.ofSeconds(1).toNanos() / rate, () -> scheduler.recordRequest(request, loop.getNanos()));
         simulation.runFor(Duration.ofSeconds(1));
         return requests;
     }

@@ -3,6 +3,8 @@ package io.stratagraph.runtime.work;
 import io.stratagraph.model.StratagraphException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,8 @@ public final class RequestContext implements AutoCloseable {
     private WorkClass workClass;
     private long workUnits;
     private boolean isSheddable = true;
+    private boolean isPaced;
+    private @Nullable Executor backgroundExecutor;
     private @Nullable StratagraphException cancellation;
 
     /** A request has two or three, for which hashing would cost more than a scan. */
@@ -55,6 +59,28 @@ public final class RequestContext implements AutoCloseable {
 
     public void setSheddable(boolean isSheddable) {
         this.isSheddable = isSheddable;
+    }
+
+    /** Returns whether the request's reads are rate-limited in favor of other requests. */
+    public boolean isPaced() {
+        return isPaced;
+    }
+
+    public void setPaced(boolean isPaced) {
+        this.isPaced = isPaced;
+    }
+
+    /** Passes {@code task} to the executor that paces the request, or without one to the {@code queue} of its loop. */
+    public void executeInBackground(BiConsumer<WorkClass, Runnable> queue, Runnable task) {
+        if (backgroundExecutor == null) {
+            queue.accept(WorkClass.BACKGROUND, task);
+        } else {
+            backgroundExecutor.execute(task);
+        }
+    }
+
+    public void setBackgroundExecutor(Executor backgroundExecutor) {
+        this.backgroundExecutor = backgroundExecutor;
     }
 
     public long getWorkUnits() {
