@@ -31,7 +31,6 @@ public final class LockTable {
     private final WriterFilter writerFilter = new WriterFilter();
     private final EdgeKeySource edgeKeys;
     private long addedCount;
-    private long newestTimestamp;
 
     public LockTable(PartitionState state) {
         this(new EdgeKeySource.Stored(state));
@@ -44,11 +43,13 @@ public final class LockTable {
     /** Transactions are added in the order of their {@code minCommitTimestamp}. */
     public void add(PendingTransaction transaction) {
         long timestamp = transaction.prepared.getMinCommitTimestamp();
+        long newestTimestamp = transactions.isEmpty()
+                ? 0
+                : transactions.get(transactions.lastLongKey()).prepared.getMinCommitTimestamp();
         if (timestamp < newestTimestamp) {
             throw new IllegalStateException("A lock with minCommitTimestamp=%d follows one with minCommitTimestamp=%d"
                     .formatted(timestamp, newestTimestamp));
         }
-        newestTimestamp = timestamp;
         transactions.put(transaction.prepared.getId(), transaction);
         addedCount++;
         for (Footprint footprint : transaction.footprints) {

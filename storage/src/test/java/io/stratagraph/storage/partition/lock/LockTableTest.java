@@ -1,6 +1,7 @@
 package io.stratagraph.storage.partition.lock;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Direction;
@@ -144,6 +145,21 @@ class LockTableTest {
         }
 
         assertThat(keys.computedKeyCount).isEqualTo(5_000);
+    }
+
+    /** The timestamps of a new epoch may start below that of a prepare record that its recovery has aborted. */
+    @Example
+    void requiresTimestampOrderOnlyAmongPendingTransactions() {
+        LockTable table = new LockTable(new NeighborKeys());
+        PendingTransaction aborted = createAccess(1, true, "key", 20).transaction;
+        PendingTransaction later = createAccess(2, true, "key", 10).transaction;
+        table.add(aborted);
+        assertThatThrownBy(() -> table.add(later)).isInstanceOf(IllegalStateException.class);
+
+        table.remove(aborted);
+        table.add(later);
+
+        assertThat(table.listNewlyVisible(0, 10)).containsExactly(later);
     }
 
     private static Access createAccess(long id, boolean isWrite, String key, long minCommitTimestamp) {
