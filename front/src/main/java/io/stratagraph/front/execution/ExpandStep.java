@@ -52,11 +52,13 @@ final class ExpandStep implements WindowOperator.Step {
 
     @Override
     public int getFirstWindowSize(long rowCount) {
+        int maxItemCount = node.getQuery().output() == Output.COUNT
+                ? 1
+                : Math.max(1, node.getQuery().limit());
         return Math.clamp(
                 rowCount,
                 MIN_WINDOW_SIZE,
-                Math.clamp(
-                        TARGET_ITEM_COUNT / Math.max(1, node.getQuery().limit()), FIRST_WINDOW_SIZE, MAX_WINDOW_SIZE));
+                Math.clamp(TARGET_ITEM_COUNT / maxItemCount, FIRST_WINDOW_SIZE, MAX_WINDOW_SIZE));
     }
 
     @Override

@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.StringTokenizer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
@@ -66,14 +68,35 @@ public final class Words {
 
     /** Returns the words of all segmentations, possibly with repeats. */
     public static List<Word> listWords(String text) {
-        return listSegmentations(text).stream().flatMap(List::stream).toList();
+        return isPlainAscii(text)
+                ? splitAtSpaces(text.toLowerCase(Locale.ROOT))
+                : listSegmentations(text).stream().flatMap(List::stream).toList();
+    }
+
+    /** Returns whether the rules only split {@code text} at its spaces and change its case. */
+    private static boolean isPlainAscii(String text) {
+        for (int index = 0; index < text.length(); index++) {
+            char unit = text.charAt(index);
+            if (unit > Byte.MAX_VALUE || (unit != ' ' && !Character.isLetterOrDigit(unit))) {
+                return false;
+            }
+        }
+        return text.length() <= StandardAnalyzer.DEFAULT_MAX_TOKEN_LENGTH;
+    }
+
+    private static List<Word> splitAtSpaces(String text) {
+        List<Word> words = new ArrayList<>();
+        for (StringTokenizer parts = new StringTokenizer(text, " "); parts.hasMoreTokens(); ) {
+            words.add(new Word(parts.nextToken(), false));
+        }
+        return words;
     }
 
     /** Returns the terms of {@link KeyFormat#CANONICAL}. */
     static List<String> listTerms(String text) {
-        return listWords(text).stream()
-                .flatMap(word -> word.listTerms().stream())
-                .toList();
+        List<String> terms = new ArrayList<>();
+        listWords(text).forEach(word -> terms.addAll(word.listTerms()));
+        return terms;
     }
 
     /** Returns the terms of {@link KeyFormat#LITERAL}. */

@@ -31,6 +31,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.Bindings;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
+import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalMetrics;
 import org.apache.tinkerpop.gremlin.structure.Edge;
 import org.apache.tinkerpop.gremlin.structure.T;
 import org.apache.tinkerpop.gremlin.structure.Vertex;
@@ -251,6 +252,19 @@ class ProtocolTest {
     void searchesByService() {
         assertThat(submitScript("g.call('search', ['label': 'device', 'property': 'ip', 'cidr': '192.0.2.0/25']).id()"))
                 .containsExactly("phone");
+    }
+
+    @Test
+    void searchServiceReadsOnlyUpToItsLimit() {
+        for (int host = 0; host < 40; host++) {
+            g.addV("device").property("ip", "198.51.100." + host).iterate();
+        }
+        String search = "g.call('search', ['label': 'device', 'property': 'ip', 'cidr': '198.51.100.0/26'])";
+        TraversalMetrics profile = (TraversalMetrics)
+                submitScript(search + ".limit(2).id().profile()").getFirst();
+        submitScript(search + ".drop()");
+        assertThat((Long) profile.getMetrics("storage").getAnnotation("workUnits"))
+                .isLessThan(20);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.stratagraph.front.fallback.process;
 
+import io.stratagraph.front.fallback.structure.PassThroughStep;
 import io.stratagraph.front.fallback.structure.WorkBudget;
 import io.stratagraph.front.plan.value.Values;
 import java.util.function.Consumer;
@@ -16,7 +17,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.util.AbstractStep;
 import org.jspecify.annotations.Nullable;
 
 /** Passes traversers on unchanged, and charges the request's budget where work or memory can grow without a read. */
-final class BudgetStep extends AbstractStep<Object, Object> {
+final class BudgetStep extends AbstractStep<Object, Object> implements PassThroughStep {
     /** A slot in an array that grows by copying. */
     private static final int FOLDED_ITEM_BYTES = 12;
 

@@ -1,5 +1,6 @@
 package io.stratagraph.front.fallback.process;
 
+import io.stratagraph.front.fallback.structure.PassThroughStep;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
@@ -13,7 +14,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalHelper;
  * property(key, value).limit(1)} would change two elements and return one, and
  * {@code repeat(...).until(...).limit(1)} would search for a second result.
  */
-final class InputLimitStep<S> extends AbstractStep<S, S> {
+final class InputLimitStep<S> extends AbstractStep<S, S> implements PassThroughStep {
     private final long limit;
     private long passedCount;
 

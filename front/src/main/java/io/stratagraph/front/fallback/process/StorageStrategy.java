@@ -34,15 +34,20 @@ public final class StorageStrategy extends AbstractTraversalStrategy<TraversalSt
                     ConnectiveStrategy.instance(),
                     new BulkingStrategy(),
                     GValueReductionStrategy.instance(),
-                    new StorageStrategy(),
+                    new StorageStrategy(false),
                     ProfileStrategy.instance(),
                     StandardVerificationStrategy.instance());
 
     /** For the fixed shapes that {@code mergeV} and {@code mergeE} run per input, which need no other strategy. */
     public static final TraversalStrategies LOOKUP_STRATEGIES =
-            new DefaultTraversalStrategies().addStrategies(new StorageStrategy());
+            new DefaultTraversalStrategies().addStrategies(new StorageStrategy(true));
 
-    private StorageStrategy() {}
+    /** A look-up only reads and filters, so the rules for groups, ranges, collecting steps and computed values do not apply. */
+    private final boolean isLookup;
+
+    private StorageStrategy(boolean isLookup) {
+        this.isLookup = isLookup;
+    }
 
     @Override
     public void apply(Traversal.Admin<?, ?> root) {
@@ -57,6 +62,9 @@ public final class StorageStrategy extends AbstractTraversalStrategy<TraversalSt
                 && !BulkingStrategy.hasRequirement(root, TraverserRequirement.ONE_BULK);
         TraversalHelper.applyTraversalRecursively(traversal -> replaceReadSteps(traversal, graph, hasBulk), root);
         new ReadAheadPlanner(root, graph).plan();
+        if (isLookup) {
+            return;
+        }
         TraversalHelper.applyTraversalRecursively(GroupRewriter::rewriteGroups, root);
         TraversalHelper.applyTraversalRecursively(InputLimitStep::insertInto, root);
         TraversalHelper.applyTraversalRecursively(ReservoirStep::insertInto, root);

@@ -2,8 +2,10 @@ package io.stratagraph.front.fallback.structure;
 
 import java.util.Map;
 import java.util.Set;
+import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.RangeGlobalStepContract;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.ProfileStep;
 import org.apache.tinkerpop.gremlin.structure.Vertex;
 import org.apache.tinkerpop.gremlin.structure.service.Service;
 import org.apache.tinkerpop.gremlin.structure.util.CloseableIterator;
@@ -46,8 +48,11 @@ record SearchService(ElementSearch search, Service.Type type)
 
     @Override
     public CloseableIterator<Vertex> execute(ServiceCallContext context, Map parameters) {
-        long high =
-                context.getStep().getNextStep() instanceof RangeGlobalStepContract<?> range ? range.getHighRange() : -1;
+        Step<?, ?> consumer = context.getStep().getNextStep();
+        while (consumer instanceof PassThroughStep || consumer instanceof ProfileStep) {
+            consumer = consumer.getNextStep();
+        }
+        long high = consumer instanceof RangeGlobalStepContract<?> range ? range.getHighRange() : -1;
         // A range step pulls one traverser past its end.
         int expectedCount = high < 0 || high >= Integer.MAX_VALUE ? Integer.MAX_VALUE : (int) high + 1;
         return CloseableIterator.of(search.searchTerms(parameters, expectedCount));

@@ -5,6 +5,7 @@ import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -73,14 +74,16 @@ public enum PropertyView {
         for (String key : selectKeys(keys, vertex.properties())) {
             List<PropertyValue> values = vertex.getValues(key);
             if (!values.isEmpty()) {
-                map.put(
-                        key,
-                        this == ELEMENT_MAP
-                                ? values.getLast().value()
-                                : values.stream().map(PropertyValue::value).toList());
+                map.put(key, this == ELEMENT_MAP ? values.getLast().value() : listValues(values));
             }
         }
         return map;
+    }
+
+    private static List<Object> listValues(List<PropertyValue> values) {
+        return values.size() == 1
+                ? Collections.singletonList(values.getFirst().value())
+                : values.stream().map(PropertyValue::value).toList();
     }
 
     private static void forEachProperty(EdgeRecord edge, List<String> keys, BiConsumer<String, Object> action) {
