@@ -224,7 +224,12 @@ final class VersionedStore {
         missCount++;
         if (value != null) {
             foundMissCounts[layout.getSpaceOrdinal(load.key)] += value.length > 0 ? 1 : 0;
-            cacheUnit(load.kind, load.key, value);
+            // A bulk load checks each claim before it writes it, and those would take the room of the edges.
+            if (value.length > 0
+                    || load.workClass != WorkClass.BACKGROUND
+                    || layout.getSpaceOrdinal(load.key) != KeySpace.CLAIM.ordinal()) {
+                cacheUnit(load.kind, load.key, value);
+            }
             load.sortedLists.forEach(list -> cacheUnit(UnitKind.LIST, list.key(), list.value()));
         }
     }

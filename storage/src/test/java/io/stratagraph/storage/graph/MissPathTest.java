@@ -20,6 +20,7 @@ import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.storage.ResultDecoder;
 import java.time.Duration;
 import java.util.List;
@@ -106,6 +107,19 @@ class MissPathTest {
         assertThat(fixture.readPage(payments, id, null, 1).count()).isEqualTo(200);
         assertThat(fixture.disk.countAccesses(() -> fixture.readPage(payments, id, null, 1)))
                 .isZero();
+    }
+
+    @Test
+    void cachesAbsentClaimOnlyForShortReads() {
+        StoreFixture fixture = createColdStore(16 << 20, 1);
+        ReadOperation read = new ReadOperation.Claims(List.of(ClaimKey.forIdempotencyKey("absent")));
+        try (RequestContext context =
+                new RequestContext(fixture.runtime.getMemoryPool(), WorkClass.BACKGROUND, Long.MAX_VALUE)) {
+            fixture.simulation.await(fixture.graph.readAsync(read, 1, context));
+        }
+
+        assertThat(fixture.disk.countAccesses(() -> fixture.read(read, 1))).isEqualTo(1);
+        assertThat(fixture.disk.countAccesses(() -> fixture.read(read, 1))).isZero();
     }
 
     @Test
