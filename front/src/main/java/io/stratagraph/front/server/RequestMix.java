@@ -17,6 +17,10 @@ final class RequestMix {
     /** The weight of older windows in the share of background requests, which thus covers about 15 s. */
     private static final double DECAY = 1 - 1.0 / 64;
 
+    /** A stall lowers the rate. Ending the pacing then would release all heavy queries at once, and prolong the stall. */
+    private static final long TRANSACTIONAL_HOLD_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private long transactionalUntilNanos;
     private long windowStartNanos;
     private int windowShortCount;
     private int shortRate;
@@ -24,6 +28,7 @@ final class RequestMix {
     private double backgroundWeight;
 
     RequestMix(long nowNanos) {
+        transactionalUntilNanos = nowNanos;
         windowStartNanos = nowNanos;
     }
 
@@ -31,6 +36,9 @@ final class RequestMix {
         long elapsedNanos = nowNanos - windowStartNanos;
         if (elapsedNanos >= WINDOW_NANOS) {
             shortRate = (int) (windowShortCount * TimeUnit.SECONDS.toNanos(1) / elapsedNanos);
+            if (shortRate >= TRANSACTIONAL_RATE) {
+                transactionalUntilNanos = nowNanos + TRANSACTIONAL_HOLD_NANOS;
+            }
             double decay = Math.pow(DECAY, (double) elapsedNanos / WINDOW_NANOS);
             shortWeight = (shortWeight + windowShortCount) * decay;
             backgroundWeight *= decay;
@@ -49,8 +57,7 @@ final class RequestMix {
     }
 
     boolean isTransactional(long nowNanos) {
-        return isBusy(nowNanos)
-                && shortRate >= TRANSACTIONAL_RATE
+        return nowNanos - transactionalUntilNanos < 0
                 && shortWeight > MIN_SHORT_REQUESTS_PER_BACKGROUND_REQUEST * backgroundWeight;
     }
 }

@@ -111,6 +111,19 @@ class HeavyQuerySchedulerTest {
     }
 
     @Test
+    void keepsPacingThroughAStallOfShortRequests() {
+        Cancellable shortRequests = startRequests(WorkClass.SHORT_READ, 2_000);
+        EndlessQuery query = new EndlessQuery(100_000);
+
+        shortRequests.cancel();
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(query.request.isPaced()).isTrue();
+
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(query.request.isPaced()).isFalse();
+    }
+
+    @Test
     void limitsTheGrowthOfMemoryOnlyWhileShortRequestsArrive() {
         Cancellable shortRequests = startShortRequests();
         startLargeQueries(20, 100_000);
