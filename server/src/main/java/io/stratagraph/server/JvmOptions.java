@@ -20,7 +20,6 @@ import java.util.stream.Stream;
  */
 public final class JvmOptions {
     private static final double DEFAULT_HEAP_PERCENTAGE = 45;
-    private static final int NATIVE_TRIM_INTERVAL_MILLIS = 20_000;
     private static final long MAX_YOUNG_MEBIBYTES = 1024;
     private static final long MIN_FRONT_YOUNG_MEBIBYTES = 64;
     private static final Path HUGE_PAGE_SETTING = Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
@@ -70,10 +69,6 @@ public final class JvmOptions {
         if (role != NodeRole.FRONT) {
             // A front server fails only the query that exhausted the heap.
             options.add("-XX:+ExitOnOutOfMemoryError");
-        }
-        if (role != NodeRole.FRONT && System.getProperty("os.name").equals("Linux")) {
-            // RocksDB frees blocks into the arenas of many threads, and glibc kept 6 GB of them on a node of 16 GiB.
-            options.add("-XX:TrimNativeHeapInterval=" + NATIVE_TRIM_INTERVAL_MILLIS);
         }
         if (role == NodeRole.STORAGE) {
             options.addAll(STORAGE_COMPILER_OPTIONS);

@@ -199,6 +199,7 @@ public final class NodeRunCommand implements Callable<Integer> {
                 Duration.ofSeconds(erasurePeriodSeconds));
         if (role != NodeRole.FRONT) {
             loadStoreLibrary();
+            NativeHeapTrimmer.start(heapBytes, options.storeMemoryBytes());
         }
         NodeProcess process = new NodeProcess(
                 options,
