@@ -24,7 +24,7 @@ public record Disjunction(List<Alternative> alternatives) {
         }
     }
 
-    /** Returns {@code query} with the keys that tell which alternatives a result meets. */
+    /** Returns {@code query} with the keys that tell which of its narrowed queries a result matches. */
     public VertexQuery addTestedKeys(VertexQuery query) {
         List<String> keys = query.propertyKeys();
         return new VertexQuery(
@@ -33,7 +33,7 @@ public record Disjunction(List<Alternative> alternatives) {
                 true,
                 keys == null
                         ? null
-                        : Stream.concat(keys.stream(), streamTestedKeys())
+                        : Stream.of(keys.stream(), query.filters().stream().map(PropertyFilter::key), streamTestedKeys()).flatMap(part -> part)
                                 .distinct()
                                 .toList());
     }
