@@ -33,7 +33,11 @@ public record Disjunction(List<Alternative> alternatives) {
                 true,
                 keys == null
                         ? null
-                        : Stream.of(keys.stream(), query.filters().stream().map(PropertyFilter::key), streamTestedKeys()).flatMap(part -> part)
+                        : Stream.of(
+                                        keys.stream(),
+                                        query.filters().stream().map(PropertyFilter::key),
+                                        streamTestedKeys())
+                                .flatMap(part -> part)
                                 .distinct()
                                 .toList());
     }
