@@ -110,6 +110,7 @@ fallback, and the "fast path" is what the executor replaced.
 | [fallback-memory](fallback-memory.md) | Counting the memory of the fallback, and what `bench stress` found |
 | [isolation](isolation.md) | Why heavy work raised the p99 of payments, and pacing it |
 | [saturation](saturation.md) | Pacing and shedding on saturated lanes, and a slow leader |
+| [hot-partition](hot-partition.md) | Costs that grew with delay, the prepare window, and the round trips of writes |
 | [tail-latency](tail-latency.md) | The causes of p99 on one host |
 
 ## Measurements
