@@ -108,6 +108,7 @@ fallback, and the "fast path" is what the executor replaced.
 | [front-server-costs](front-server-costs.md) | The CPU of the Gremlin port |
 | [front-admission](front-admission.md) | Deadlines, memory, admission, draining and warm-up |
 | [fallback-memory](fallback-memory.md) | Counting the memory of the fallback, and what `bench stress` found |
+| [heap-budgets](heap-budgets.md) | Scans of long histories, and dividing a small heap |
 | [isolation](isolation.md) | Why heavy work raised the p99 of payments, and pacing it |
 | [saturation](saturation.md) | Pacing and shedding on saturated lanes, and a slow leader |
 | [hot-partition](hot-partition.md) | Costs that grew with delay, the prepare window, and the round trips of writes |

@@ -53,6 +53,8 @@ Mistakes on the way:
 
 ## Not solved
 
+[heap-budgets](heap-budgets.md) continues from here.
+
 **The run of 30 minutes still fails.** With seed 1 on commit `5dda5993`, on a virtual machine with 8 cores, the front servers survived and all 10,637 requests
 got a response, but two of the three storage nodes ran out of memory, after about 14 and 26 minutes.
 

@@ -57,3 +57,33 @@ for `unread_results`, in which 129 reads failed. The front servers had degenerat
 
 Next I would pace by the bytes that all background queries of a lane hold together, and not by each one's work, so that a few moderate
 queries run freely and twenty do not. A large commit needs its encoding, validation and first write-back taken out of the path of the log.
+
+## The second round
+
+A lane that ends 1,000 short requests a second, and 100 for each heavy one, is **transactional**. There every background query is paced, so a
+mixed workload, whose heavy queries are part of its p99, keeps the old rule.
+
+Single runs of 12 to 15 s on 1 front, 3 storage and 1 index node, on 5 cores of a busy host. Without heavy work, p99 varied from 6 to 89 ms, so the table
+shows the front server's collections, as the sum and the longest in ms. The first row is at 3,000 operations/s and includes the time after the traffic; the others are at 2,000.
+
+| Changes, cumulative | `scans` | `repeats` | `unread_results` |
+| --- | --- | --- | --- |
+| `TCP_NOTSENT_LOWAT` on client sockets | 1,114; 119 | 3,019; 334 | 6,517; 581 |
+| Two queues, a read every 2 ms, paced decoding, and a young generation that shrinks, with one copy fewer | 803; 38 | 557; 61 | 496; 33 |
+| Half of those rates, and no cache for records that no step needs | 113; 17 | 110; 28 | 178; 15 |
+
+In the last row, p99 of traversals went from 17 to 71 ms for `scans`, and on the warmer cluster from 13 to 24 and from 10 to 23. For `repeats` it went from 15 to 40, and
+for `unread_results` from 13 to 35. No request failed. **That still misses the target, and no run on a quiet host was made.**
+
+What failed:
+
+- Pacing alone, from 10,000 work units on, left `unread_results` with 320 MB after 2 s: each query had decoded its first pages by then.
+- `supernode_read` raised p99 from 6 to 29 ms with no long pause. One count continues many lists without a task of its query, so reads need their own limit.
+- One run on a stalled host failed 5,325 traversals. I infer that the rate of short requests fell below the threshold, which released all 150 queries. The
+  state now lasts for 3 s, and the next run failed none.
+- `edge_deletion` went from 9 to 272 ms. Compacting the tombstones took about a core per storage node, and the lane spent about 14 ms on each commit in one task.
+  Applying up to 16,384 mutations without first waiting for a write-back showed no clear gain, and was not kept. A lower priority for compaction was not
+  tried, since a saturated node would starve it. **This case is unchanged.**
+
+The price: beside traffic, `supernode_read` took 3.7 s in place of 0.4, and all `repeats` and `unread_results` were refused. On an idle cluster, only the
+collector's options matter. In two alternating rounds, a scan took 0.64 and 0.75 s before and 0.68 and 0.71 s after, and a large `dedup` 2.98 and 3.00 s before and 3.18 and 3.19 s after.

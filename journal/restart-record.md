@@ -34,3 +34,6 @@ never becomes ready.
 
 With the default warm-up, `bin/fault-run --front 2 --storage 3 --index 2 --no-proxies --node-option=--warm-up=40 --scenario second_restart`
 wrote all 100 keys 1.40 s after the port opened and 2.93 s after the launch, on 16 cores of a shared host. With the disk rolled back it wrote none.
+
+On 5 busy cores, the same took 3.6 s after the port opened. The log shows steps in series: 0.5 s to elect the metadata leader, 0.6 s until its map opens the
+partitions, and 0.3 to 1.0 s for their elections. Opening them from the stored map would overlap these; that is not built.
