@@ -78,6 +78,7 @@ fallback, and the "fast path" is what the executor replaced.
 | --- | --- |
 | [batched-executor](batched-executor.md) | The logical plan and its executor |
 | [executor-against-neo4j](executor-against-neo4j.md) | Where the fraud queries spend their CPU, expressions without operators, path pruning, streamed edge pages, and shortest paths past supernodes |
+| [executor-costs](executor-costs.md) | Larger windows, cached plans, encoded edges, the order of large queries, and what is still slower than 0.1.0 |
 | [fast-path](fast-path.md) | The executor's predecessor |
 | [general-path-batching](general-path-batching.md) | Batching reads under TinkerPop's steps |
 | [script-parser](script-parser.md) | Parsing scripts and decoding requests |
