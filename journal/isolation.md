@@ -87,3 +87,8 @@ What failed:
 
 The price: beside traffic, `supernode_read` took 3.7 s in place of 0.4, and all `repeats` and `unread_results` were refused. On an idle cluster, only the
 collector's options matter. In two alternating rounds, a scan took 0.64 and 0.75 s before and 0.68 and 0.71 s after, and a large `dedup` 2.98 and 3.00 s before and 3.18 and 3.19 s after.
+
+## The pause goal was withdrawn
+
+The young generation that shrinks cost the front servers of [120 machines](many-machines.md#five-minutes-on-120-machines) 0.7 cores each, so its size is fixed again. The pauses and
+p99 figures of the last two options above were measured with it, and have not been measured without.

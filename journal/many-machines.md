@@ -152,3 +152,23 @@ cluster moved its leaderships away during the load.
 | 110,000, with 60 ms of delay on one storage node | All | 3,415 | p99 was about 240 ms for 7 s, and 100 after |
 
 A storage machine's loops took 0.87 cores at 75,000/s and 1.18 at 185,000/s, so most of their cost is fixed, and they waited for a core about as long as they ran.
+
+## Five minutes on 120 machines
+
+Commit `e5ac2ea3`, one run, with 200 million edges and three client retries. The median machine lost 0.5 to 0.8 cores to its host, and the worst 2.5. None was replaced.
+
+| Offered per second | Result |
+| --- | --- |
+| 300,000, for 20 s after the load | 297,949 completed; failures only in the first 8 s |
+| 590,000, for 300 s | **396,505 completed**, at 2,382 per core and 56 keys per operation. About 490,000 after 20 s, and 340,000 at the end. No wrong answer |
+| 450,000, with four faults | No result: the generators had not finished when the step timed out. `index verify` had none either |
+
+The hot partition no longer collapsed. The busiest storage node's loops used 1.3 of their 3 cores, and it sent 1.45 times the median's bytes. Three other things limited the run:
+
+1. **The front servers' collector took 0.7 cores**, and 0.2 at 300,000/s. On the 30 machines above, it took 0.08 under overload. Between the two runs, a pause goal of 10 ms had been added for
+   [heavy queries](isolation.md). We infer that thousands of ordinary requests in progress also take longer than that to copy, so the young generation shrank to its 64 MiB and all of them
+   were promoted. There is no collector log of the run. The goal was removed, and **the run was not repeated**. I should have rehearsed that build on 30 machines.
+2. The generators used 3.6 of their 4 cores, so their latencies say little. Retries of 900,000 refusals a second need more than ten of them.
+3. Leadership left a slow node 27 times under load, mostly for round trips of over 50 ms.
+
+The next run needs a rehearsal of the same commit, 20 generators, a short step that can end it early, and the faults before the long step.

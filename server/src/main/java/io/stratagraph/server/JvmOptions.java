@@ -21,7 +21,6 @@ import java.util.stream.Stream;
 public final class JvmOptions {
     private static final double DEFAULT_HEAP_PERCENTAGE = 45;
     private static final long MAX_YOUNG_MEBIBYTES = 1024;
-    private static final long MIN_FRONT_YOUNG_MEBIBYTES = 64;
     private static final Path HUGE_PAGE_SETTING = Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
 
     /** Less inlining and fewer loop optimizations halve a storage node's compile time; see journal/storage-cpu.md. */
@@ -101,16 +100,8 @@ public final class JvmOptions {
             options.add("-XX:InitialRAMPercentage=0");
         } else {
             // Short pauses, and no page faults from a heap that keeps changing its size.
-            long youngMebibytes = Math.clamp((estimateHeapBytes(overrides) >> 20) / 4, 1, MAX_YOUNG_MEBIBYTES);
-            if (role == NodeRole.FRONT) {
-                // The young generation shrinks while heavy queries keep what they allocate; see journal/isolation.md.
-                options.add("-XX:NewSize=" + Math.min(youngMebibytes, MIN_FRONT_YOUNG_MEBIBYTES) + "m");
-                options.add("-XX:MaxNewSize=" + youngMebibytes + "m");
-                options.addAll(List.of("-XX:MaxGCPauseMillis=10", "-XX:MaxTenuringThreshold=1"));
-            } else {
-                options.addAll(List.of("-Xmn" + youngMebibytes + "m", "-XX:MaxTenuringThreshold=2"));
-            }
-            options.add("-XX:MaxHeapFreeRatio=100");
+            options.add("-Xmn" + Math.clamp((estimateHeapBytes(overrides) >> 20) / 4, 1, MAX_YOUNG_MEBIBYTES) + "m");
+            options.addAll(List.of("-XX:MaxTenuringThreshold=2", "-XX:MaxHeapFreeRatio=100"));
             if (role == NodeRole.STORAGE) {
                 // The JVM lowers this to the maximum heap size.
                 options.add("-XX:InitialRAMPercentage=100");
