@@ -92,3 +92,5 @@ collector's options matter. In two alternating rounds, a scan took 0.64 and 0.75
 
 The young generation that shrinks cost the front servers of [120 machines](many-machines.md#five-minutes-on-120-machines) 0.7 cores each, so its size is fixed again. The pauses and
 p99 figures of the last two options above were measured with it, and have not been measured without.
+
+A transactional lane now needs 400 short requests per heavy one. With 100, the [wide fraud mix](executor-costs.md) probably counted as one. The new value has not been measured.

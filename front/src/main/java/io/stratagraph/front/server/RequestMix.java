@@ -10,7 +10,7 @@ final class RequestMix {
     /** It is <b>transactional</b> with this many, if background requests are too rare to be part of its p99. */
     private static final int TRANSACTIONAL_RATE = 1_000;
 
-    private static final int MIN_SHORT_REQUESTS_PER_BACKGROUND_REQUEST = 100;
+    private static final int MIN_SHORT_REQUESTS_PER_BACKGROUND_REQUEST = 400;
     private static final int WINDOWS_PER_SECOND = 4;
     private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1) / WINDOWS_PER_SECOND;
 
