@@ -129,3 +129,21 @@ searched indexes of a node take 3.6 GB of a 7.2 GiB heap, and load in 90 s, duri
 While one node loaded vertices, 58% of its CPU was look-ups of absent rows and claims: 30% in `multiGet` and 23% in the `get` that confirms each null. A third of both was
 the search for each file's filter partition, which 16 index keys per restart point had made linear. The table above has one file, and so missed that. A batch now starts after its first present
 key, and the interval is 4. The disk threads then took 20 us per vertex instead of 30, in one sample each. The changes were not timed apart.
+
+## The whole share, and freed memory
+
+`storage-slice.sh` loaded 250 million edges in 1,013 s, and three subcompactions emptied level 0 in a further 112 s. Single runs of 20 s on 10 cores of a busy host. Each cell has Zipf and
+uniform keys with the page cache, and then both without.
+
+| State | Misses/s in thousands | Resident GB | Traversal p99, ms |
+| --- | --- | --- | --- |
+| Right after the load | 22, 31, 21, 31 | 16.0, 16.4, and 11 after a manual trim | 44, 37, 68, 238 |
+| Restarted, with `-XX:TrimNativeHeapInterval=20000` | 7.4, 10.7, 7.2, 10.7 | 9.6 to 10.0 | 67, 381, 266, 199 |
+| Restarted, trimming only above the budgets | 7.5, 10.9, 7.2, 10.9 | 11.5, 12.3, 9.9, 10.4 | 13, 15, failures, 20 |
+
+The first row would have been killed on a machine of 16 GiB: glibc held 6 GB of freed blocks. Earlier slices had half the memory on a large host, and did not show it.
+
+**Wrong guess.** I took the JVM's periodic trim for free. It locks each arena while it releases its chunks, for 75 to 200 ms in all on a smaller node. A trim above the budgets is rarer
+and longer: the one in the last row cost 3,679 requests. How often it recurs was not measured. An allocator that returns memory gradually, such as jemalloc, is the next thing to try.
+
+The load had also filled the cache with every claim that it checked. Background reads no longer cache an absent claim. The load was not repeated with that change, so it is only the likely cause of the first row's misses.
