@@ -54,3 +54,6 @@ On a virtual machine with 8 cores, one run each, the stop was longer, and `bench
 
 Seven warm-ups share those cores with the start-up, the migrations and the generator. Without them the stop does not grow with the data,
 but the cold nodes cannot carry the load. Whether the 8 s between the two default runs come from the data was not established.
+
+On 32 cores, with the default warm-up and a client that polled, the first write and search succeeded after 11.6 s with 2 million edges and 17.5 s with 20 million, in one run each.
+`index verify` was clean. The larger cluster has more log to copy and replay, which is bounded, but that was not shown to be the cause.

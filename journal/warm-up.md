@@ -55,3 +55,15 @@ limit, and only the transfers wait for the end of the warm-up.
 A closed port refuses 30 s of traffic, and a cold cluster failed about one second's worth. So a front server takes clients at once if no
 other one is ready, and a node ends its warm-up after 5,000 real requests. Skipping the warm-up in that case was rejected, because
 a new cluster has no clients yet and would stay cold.
+
+## Fourteen nodes
+
+`bench restart` on 4 + 6 + 4 nodes and 32 cores, with 2 million edges. **No run kept p99 within the limits.**
+
+| Rate | Machine | Failed | Longest time outside the limits |
+| --- | --- | --- | --- |
+| 32,500/s, half of the highest completed rate | Builds ran beside it, and its host took about two cores | 94,412, nearly all in 10 s of the first storage node's warm-up | 227 s; p99 was 31 ms from the start |
+| 15,000/s, half of the highest rate within the limits | A slower one, which lost 0.6 cores | 0 | 5 s. The interval ended before the last two index nodes |
+| The same, for long enough | The same, which lost 0.9 cores | 0 | 18 s, at up to 41 ms. The worst second had 66 ms |
+
+In the last run, p99 was about 14 ms once only index nodes restarted. Whether the warm-up's use of shared cores and the shared disk causes the difference was not established.
