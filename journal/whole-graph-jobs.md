@@ -50,3 +50,11 @@ planted ring lies within one component, but that says little, so a property test
 graph of 20,000 vertices in a real cluster, the result also equalled that of NetworkX 3.6.1 for three limits of the degree.
 
 `graph verify` still sends 8 bytes per edge half to one front lane, and starts again from the beginning after a failure.
+
+## Two hundred million edges with three replicas
+
+The warm-up now scans pages. In single runs, the compilers then took 7 and 9 us per operation on the front and storage tiers during a first export, instead of 15 and 18.
+
+[The manual](../docs/jobs.md#speed) has the first full run. Its first step without a job had a p99 of 38 ms while the host lost 4 cores, so the ratios use the second, of 8 ms.
+The traffic alone completed 40,000/s with a p99 of 63 ms; the peak was not searched. The exports' slow period coincided with stolen time, and neither cause was isolated. Six partitions at once finish in a quarter of the
+allowed ten minutes, so a lower default parallelism is the next thing to try. During two minutes of expiry, the table files varied between 32 and 40 GiB, which is too short to show a level.
