@@ -3,6 +3,7 @@ package io.stratagraph.server;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.stratagraph.server.warmup.DiagnosticCommands;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.management.JMException;
-import javax.management.ObjectName;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,8 +75,7 @@ final class HeapPreToucher {
                 || !System.getProperty("os.name").equals("Linux")) {
             return null;
         }
-        Matcher range = HEAP_RANGE.matcher((String) ManagementFactory.getPlatformMBeanServer()
-                .invoke(new ObjectName("com.sun.management:type=DiagnosticCommand"), "gcHeapInfo", null, null));
+        Matcher range = HEAP_RANGE.matcher(DiagnosticCommands.runCommand("gcHeapInfo"));
         return range.find()
                 ? new HeapPreToucher(Long.parseLong(range.group(1), 16), Long.parseLong(range.group(2), 16))
                 : null;

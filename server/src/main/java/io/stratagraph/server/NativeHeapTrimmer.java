@@ -1,7 +1,7 @@
 package io.stratagraph.server;
 
+import io.stratagraph.server.warmup.DiagnosticCommands;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -9,7 +9,6 @@ import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.management.JMException;
-import javax.management.ObjectName;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,11 +74,6 @@ final class NativeHeapTrimmer {
 
     /** Returns the JVM's report. */
     static String trimNativeHeap() throws JMException {
-        return (String) ManagementFactory.getPlatformMBeanServer()
-                .invoke(
-                        new ObjectName("com.sun.management:type=DiagnosticCommand"),
-                        "systemTrimNativeHeap",
-                        null,
-                        null);
+        return DiagnosticCommands.runCommand("systemTrimNativeHeap");
     }
 }

@@ -2,14 +2,12 @@ package io.stratagraph.server.warmup;
 
 import io.stratagraph.protocol.cluster.NodeRole;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import javax.management.JMException;
-import javax.management.ObjectName;
 
 /** Observes HotSpot's compilers. Until it is closed, the optimizing one skips the tiers that the node will not run. */
 final class JitCompiler implements AutoCloseable {
@@ -27,13 +25,13 @@ final class JitCompiler implements AutoCloseable {
         Path file = Files.writeString(
                 directory.resolve("compiler-directives.json"),
                 "[{match: [%s, \"io/stratagraph/server/warmup/*.*\"], c2: {Exclude: true}}]".formatted(patterns));
-        runDiagnosticCommand("compilerDirectivesAdd", "\"" + file + "\"");
+        DiagnosticCommands.runCommand("compilerDirectivesAdd", "\"" + file + "\"");
     }
 
     /** Returns the number of queued and running compilations. */
     long countTasks() throws JMException {
         // The output names each as Class::method.
-        return runDiagnosticCommand("compilerQueue")
+        return DiagnosticCommands.runCommand("compilerQueue")
                 .lines()
                 .filter(line -> line.contains("::"))
                 .count();
@@ -41,15 +39,6 @@ final class JitCompiler implements AutoCloseable {
 
     @Override
     public void close() throws JMException {
-        runDiagnosticCommand("compilerDirectivesRemove");
-    }
-
-    private static String runDiagnosticCommand(String name, String... arguments) throws JMException {
-        return (String) ManagementFactory.getPlatformMBeanServer()
-                .invoke(
-                        new ObjectName("com.sun.management:type=DiagnosticCommand"),
-                        name,
-                        arguments.length == 0 ? new Object[0] : new Object[] {arguments},
-                        arguments.length == 0 ? new String[0] : new String[] {String[].class.getName()});
+        DiagnosticCommands.runCommand("compilerDirectivesRemove");
     }
 }

@@ -3,6 +3,7 @@ package io.stratagraph.storage.graph;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.KeyValueStore;
+import io.stratagraph.runtime.work.RateLimit;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -25,25 +26,23 @@ final class InlineReads {
 
     private final EventLoop loop;
     private final KeyValueStore disk;
-    private long nextAttemptNanos;
+    private final RateLimit timeLimit;
 
     InlineReads(EventLoop loop, KeyValueStore disk) {
         this.loop = loop;
         this.disk = disk;
-        this.nextAttemptNanos = loop.getNanos() - BURST_NANOS;
+        this.timeLimit = new RateLimit(BURST_NANOS, loop.getNanos());
     }
 
     /** Like {@link KeyValueStore#tryReadFromMemory}, and also returns null when the share of the loop's time is used up. */
     <T> @Nullable T tryRead(Function<KeyValueReader, T> read) {
         long startNanos = loop.getNanos();
-        if (nextAttemptNanos - startNanos > 0) {
+        if (timeLimit.getDelayNanos(startNanos) > 0) {
             return null;
         }
         T result = disk.tryReadFromMemory(read);
         long elapsedNanos = Math.min(loop.getNanos() - startNanos, MAX_CHARGED_NANOS);
-        nextAttemptNanos = startNanos
-                + Math.max(nextAttemptNanos - startNanos, -BURST_NANOS)
-                + elapsedNanos * (result == null ? FAILURE_COST_MULTIPLE : SUCCESS_COST_MULTIPLE);
+        timeLimit.addCost(elapsedNanos * (result == null ? FAILURE_COST_MULTIPLE : SUCCESS_COST_MULTIPLE), startNanos);
         return result;
     }
 }
