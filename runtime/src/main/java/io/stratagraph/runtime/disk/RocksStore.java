@@ -43,7 +43,7 @@ public final class RocksStore implements KeyValueStore {
         this.directory = directory;
         this.context = context;
         this.options = environment.createOptions(prefixLength);
-        this.writeOptions = new WriteOptions().setDisableWAL(true).setMemtableInsertHintPerBatch(true);
+        this.writeOptions = new WriteOptions().setDisableWAL(true);
         try {
             this.database = RocksDB.open(options, directory.toString());
             DurableFiles.syncPath(directory.resolve(".."));
