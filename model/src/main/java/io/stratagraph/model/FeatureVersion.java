@@ -9,10 +9,12 @@ public enum FeatureVersion {
     /** Release 0.1.0. */
     INITIAL,
     /** Release 0.2.0: values that Gremlin defines as equal have one index key, one claim and one position in an order. */
-    VALUE_EQUALITY;
+    VALUE_EQUALITY,
+    /** Release 0.3.0: the messages of wire version 4, with which a commit validates the searches of its transaction. */
+    SEARCH_VALIDATION;
 
     /** The highest version that this release supports. */
-    public static final FeatureVersion LATEST = VALUE_EQUALITY;
+    public static final FeatureVersion LATEST = SEARCH_VALIDATION;
 
     /** The numbers of the versions under which this release runs. Nodes exchange numbers, which an older release can decode. */
     public static final VersionRange SUPPORTED = new VersionRange(INITIAL.getNumber(), LATEST.getNumber());

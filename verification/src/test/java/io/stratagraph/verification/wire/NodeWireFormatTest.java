@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 
 /** Compares the node-to-node messages with the golden file of the wire version; {@code bin/write-wire-format} writes it. */
 class NodeWireFormatTest {
-    private static final int LAST_RELEASED_WIRE_VERSION = 2;
+    private static final int LAST_RELEASED_WIRE_VERSION = 3;
 
     /** The types that messages carry inside byte arrays. */
     private static final List<Class<?>> EMBEDDED_TYPES =
@@ -47,6 +47,26 @@ class NodeWireFormatTest {
                         "The messages differ from wireVersion=%d: %srun bin/write-wire-format",
                         version, version > LAST_RELEASED_WIRE_VERSION ? "" : "raise Greeting.MAX_WIRE_VERSION and ")
                 .hasContent(description);
+    }
+
+    /** A sealed type or an enum may gain alternatives at its end, which nodes send only under a later feature version. */
+    @Test
+    void keepsEveryLayoutOfTheLastRelease() throws Exception {
+        List<String> currentLines = describeMessages().lines().toList();
+        List<String> releasedLines =
+                Files.readAllLines(Path.of("wire-format", "version-" + LAST_RELEASED_WIRE_VERSION + ".txt"));
+
+        assertThat(releasedLines)
+                .isNotEmpty()
+                .filteredOn(released -> currentLines.stream().noneMatch(current -> isCompatible(released, current)))
+                .as("Released layouts that were changed or removed")
+                .isEmpty();
+    }
+
+    private static boolean isCompatible(String releasedLine, String currentLine) {
+        boolean isExtensible = releasedLine.startsWith("sealed ") || releasedLine.startsWith("enum ");
+        return currentLine.equals(releasedLine)
+                || (isExtensible && currentLine.startsWith(releasedLine.replaceFirst("\\)$", ", ")));
     }
 
     private static String describeMessages() throws IllegalAccessException {
