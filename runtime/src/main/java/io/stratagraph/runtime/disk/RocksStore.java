@@ -43,6 +43,7 @@ public final class RocksStore implements KeyValueStore {
         this.directory = directory;
         this.context = context;
         this.options = environment.createOptions(prefixLength);
+        // memtable_insert_hint_per_batch must stay off: it can link a point key into the list of range tombstones.
         this.writeOptions = new WriteOptions().setDisableWAL(true);
         try {
             this.database = RocksDB.open(options, directory.toString());

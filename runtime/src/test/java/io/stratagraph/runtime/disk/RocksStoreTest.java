@@ -1,0 +1,105 @@
+package io.stratagraph.runtime.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.runtime.KeyValueIterator;
+import io.stratagraph.runtime.WriteBatch;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the real RocksDB, whose write groups the simulated store does not model. */
+class RocksStoreTest {
+    private static final int ROUND_COUNT = 60;
+    private static final int WRITER_COUNT = 8;
+    private static final int BATCHES_PER_WRITER = 8;
+    private static final byte[] VALUE = {1};
+
+    /** Write groups form only by chance, and an insert hint is shared only in a nearly empty write buffer, hence the rounds. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void concurrentBatchesWithRangeDeletionAndPutChangeOnlyTheirOwnKeys(int prefixLength, @TempDir Path directory)
+            throws Exception {
+        try (RocksEnvironment environment = new RocksEnvironment(64 << 20, Duration.ofDays(1));
+                ExecutorService writers = Executors.newFixedThreadPool(WRITER_COUNT)) {
+            RocksStore store =
+                    new RocksStore(directory.resolve("store"), prefixLength, environment, new InlineContext());
+            try {
+                List<String> expectedKeys = new ArrayList<>();
+                for (int round = 0; round < ROUND_COUNT; round++) {
+                    expectedKeys.addAll(writeConcurrently(store, writers, (byte) (round + 2)));
+                    assertThat(listKeys(store)).as("round=%d", round).isEqualTo(expectedKeys);
+                    store.flush().join();
+                }
+                assertThat(listKeys(store)).isEqualTo(expectedKeys);
+            } finally {
+                store.release();
+            }
+        }
+    }
+
+    /** Returns the written keys in order. Each batch clears a range and marks it, as the installation of a snapshot does. */
+    private static List<String> writeConcurrently(RocksStore store, ExecutorService writers, byte firstByte)
+            throws Exception {
+        CyclicBarrier start = new CyclicBarrier(WRITER_COUNT);
+        List<String> keys = new ArrayList<>();
+        List<Callable<Integer>> tasks = new ArrayList<>();
+        for (byte writer = 0; writer < WRITER_COUNT; writer++) {
+            List<WriteBatch> batches = new ArrayList<>();
+            for (byte index = 0; index < BATCHES_PER_WRITER; index++) {
+                byte[] key = {firstByte, writer, index};
+                batches.add(new WriteBatch()
+                        .deleteRange(key, new byte[] {firstByte, writer, (byte) (index + 1)})
+                        .put(key, VALUE));
+                keys.add(HexFormat.of().formatHex(key));
+            }
+            tasks.add(() -> {
+                start.await();
+                batches.forEach(store::write);
+                return batches.size();
+            });
+        }
+        for (Future<Integer> result : writers.invokeAll(tasks)) {
+            assertThat(result.get()).isEqualTo(BATCHES_PER_WRITER);
+        }
+        return keys;
+    }
+
+    private static List<String> listKeys(RocksStore store) {
+        List<String> keys = new ArrayList<>();
+        try (KeyValueIterator entries = store.scan(new byte[] {0}, new byte[] {-1})) {
+            while (entries.next()) {
+                keys.add(HexFormat.of().formatHex(entries.getKey()));
+            }
+        }
+        return keys;
+    }
+
+    private static final class InlineContext implements DiskContext {
+        @Override
+        public <T> CompletableFuture<T> runBlocking(Callable<T> work) {
+            try {
+                return CompletableFuture.completedFuture(work.call());
+            } catch (Exception e) {
+                return CompletableFuture.failedFuture(e);
+            }
+        }
+
+        @Override
+        public void failNode(String message, @Nullable Throwable cause) {
+            throw new AssertionError(message, cause);
+        }
+    }
+}
