@@ -7,7 +7,6 @@ import io.stratagraph.client.schema.SchemaClient;
 import io.stratagraph.client.schema.SchemaFile;
 import io.stratagraph.model.CommandException;
 import io.stratagraph.model.schema.SchemaSpec;
-import io.stratagraph.protocol.admin.ApplyOptions;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.server.ShapeOptions;
 import io.stratagraph.server.local.ClusterFile;
@@ -70,7 +69,11 @@ final class ClusterStartCommand implements Callable<Integer> {
     @Option(names = "--node", paramLabel = "NAME", description = "Restart only this node.")
     private @Nullable String nodeName;
 
-    @Option(names = "--schema", paramLabel = "FILE", description = "Add the indexes and edge orders of this file.")
+    @Option(
+            names = "--schema",
+            paramLabel = "FILE",
+            description =
+                    "Add the indexes and edge orders of this file, and its expiry rules if the cluster never had a schema.")
     private @Nullable Path schemaFile;
 
     @Mixin
@@ -92,7 +95,7 @@ final class ClusterStartCommand implements Callable<Integer> {
         LocalCluster cluster =
                 nodeName != null || LocalCluster.exists(directory) ? restartCluster() : startNewCluster();
         if (schema != null) {
-            createSchemaClient(cluster).apply(schema, ApplyOptions.KEEP_EXISTING, output::printProgress);
+            createSchemaClient(cluster).applyAtStart(schema, output::printProgress);
         } else if (!credentials.toArguments().isEmpty()) {
             // Fails unless the cluster accepts --user and --tls-ca.
             createSchemaClient(cluster).show();

@@ -27,7 +27,11 @@ final class SchemaApplyCommand implements Runnable {
     @Option(names = "--keep-existing", description = "Do not drop what FILE lacks.")
     private boolean keepExisting;
 
-    @Option(names = "--allow-drop", description = "Allow dropping indexes, edge orders and the uniqueness of an index.")
+    @Option(
+            names = "--allow-drop",
+            description =
+                    "Allow dropping indexes, edge orders, expiry rules and the uniqueness of an index, and shortening an"
+                            + " expiry rule or changing its property.")
     private boolean allowDrop;
 
     @Option(names = "--dry-run", description = "Print the change without making it.")

@@ -3,7 +3,9 @@ package io.stratagraph.client.schema;
 import io.stratagraph.client.AdminClient;
 import io.stratagraph.client.Retries;
 import io.stratagraph.model.CommandException;
+import io.stratagraph.model.schema.ExpiryRule;
 import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.Schema;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.admin.AdminMethod;
 import io.stratagraph.protocol.admin.AdminProtocol;
@@ -44,6 +46,28 @@ public final class SchemaClient {
             checkReady(spec);
         }
         return change;
+    }
+
+    /**
+     * Adds the entries of {@code spec} for a command that is repeated to restart nodes. Its file may be older than the schema, so
+     * its expiry rules, which delete data, apply only to a cluster that never had a schema.
+     */
+    public void applyAtStart(SchemaSpec spec, Consumer<String> progressListener) {
+        SchemaReport current = show();
+        boolean isFirstSchema = current.version() == Schema.EMPTY.version();
+        apply(
+                        isFirstSchema ? spec : new SchemaSpec(spec.indexes(), spec.edgeOrders()),
+                        ApplyOptions.KEEP_EXISTING,
+                        progressListener)
+                .added()
+                .forEach(entry -> progressListener.accept("Added " + entry));
+        for (ExpiryRule rule : spec.expiryRules()) {
+            if (!isFirstSchema && !current.expiry().contains(SchemaReport.Expiry.of(rule))) {
+                progressListener.accept(
+                        "Not added, because the cluster already has a schema: %s. Use `schema apply` for that."
+                                .formatted(SchemaChange.describeExpiryRule(rule)));
+            }
+        }
     }
 
     private void buildIndexes(Consumer<String> progressListener) {

@@ -11,7 +11,7 @@ public record SchemaReport(
         long version, List<Index> indexes, List<EdgeOrder> edgeOrder, List<Expiry> expiry, List<String> notices) {
     /** An expiry rule. */
     public record Expiry(String element, String label, String property, String after) {
-        static Expiry of(ExpiryRule rule) {
+        public static Expiry of(ExpiryRule rule) {
             return new Expiry(rule.element().getName(), rule.label(), rule.property(), rule.formatAfter());
         }
     }

@@ -1,6 +1,7 @@
 package io.stratagraph.front.admin.schema;
 
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.schema.ExpiryRule;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.model.schema.SchemaSpec;
@@ -13,8 +14,8 @@ final class DropGuard {
     private DropGuard() {}
 
     /**
-     * Returns the entries of {@code schema} that {@code target} omits or makes non-unique. With {@code keepExisting},
-     * an index whose type changes counts too.
+     * Returns the entries of {@code schema} that {@code target} omits or makes non-unique, and the expiry rules that it
+     * shortens or moves to another property. With {@code keepExisting}, an index whose type changes counts too.
      */
     static List<String> listLostEntries(Schema schema, SchemaSpec target, boolean keepExisting) {
         return Stream.of(
@@ -27,7 +28,7 @@ final class DropGuard {
                                 .map(SchemaChange::describeEdgeOrder),
                         schema.expiryRules().stream()
                                 .filter(existing ->
-                                        target.expiryRules().stream().noneMatch(existing::hasSameScope))
+                                        target.expiryRules().stream().noneMatch(rule -> preservesRule(rule, existing)))
                                 .map(SchemaChange::describeExpiryRule))
                 .flatMap(entries -> entries)
                 .toList();
@@ -47,5 +48,11 @@ final class DropGuard {
         return existing.covers(index.label(), index.property())
                 && (index.unique() || !existing.unique())
                 && (index.type() == existing.type() || !keepExisting);
+    }
+
+    private static boolean preservesRule(ExpiryRule rule, ExpiryRule existing) {
+        return rule.hasSameScope(existing)
+                && rule.property().equals(existing.property())
+                && rule.afterSeconds() >= existing.afterSeconds();
     }
 }

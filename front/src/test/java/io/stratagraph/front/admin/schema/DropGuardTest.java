@@ -3,12 +3,15 @@ package io.stratagraph.front.admin.schema;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.schema.EdgeOrder;
+import io.stratagraph.model.schema.ExpiryRule;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.admin.SchemaChange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DropGuardTest {
     private static final SchemaSpec PLAIN = createSpec(IndexType.STRING, false);
@@ -36,6 +39,24 @@ class DropGuardTest {
         assertThat(listLostEntries(byTime, byAmount, true)).containsExactly("edge order paid.time");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "created_at, 100, false",
+        "created_at, 101, false",
+        "created_at, 99, true",
+        "disputed_at, 100, true",
+        "disputed_at, 999, true"
+    })
+    void shorteningOrMovingExpiryRuleNeedsConsent(String property, long afterSeconds, boolean needsConsent) {
+        for (boolean keepExisting : List.of(false, true)) {
+            assertThat(listLostEntries(
+                            createExpirySpec("created_at", 100),
+                            createExpirySpec(property, afterSeconds),
+                            keepExisting))
+                    .isEqualTo(needsConsent ? List.of("edge expiry paid.created_at after 100s") : List.of());
+        }
+    }
+
     @Test
     void reportsReplacedIndexAsDropped() {
         Schema before = UNIQUE.applyTo(Schema.EMPTY);
@@ -51,5 +72,10 @@ class DropGuardTest {
 
     private static SchemaSpec createSpec(IndexType type, boolean unique) {
         return new SchemaSpec(List.of(new SchemaSpec.Index("account", "email", type, unique)), List.of());
+    }
+
+    private static SchemaSpec createExpirySpec(String property, long afterSeconds) {
+        return new SchemaSpec(
+                List.of(), List.of(), List.of(new ExpiryRule(ExpiryRule.Element.EDGE, "paid", property, afterSeconds)));
     }
 }
