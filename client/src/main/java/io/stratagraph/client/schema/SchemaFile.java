@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.TextNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLAnchorReplayingFactory;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.stratagraph.model.CommandException;
 import io.stratagraph.model.StratagraphException;
@@ -61,7 +62,8 @@ public final class SchemaFile {
 
     /** Parses {@code yaml}; error messages start with {@code sourceName}. */
     public static SchemaSpec parse(String yaml, String sourceName) {
-        ObjectMapper mapper = new YAMLMapper()
+        // The default factory returns the name of an alias instead of its value.
+        ObjectMapper mapper = new YAMLMapper(new YAMLAnchorReplayingFactory())
                 .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
                 .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
         try {

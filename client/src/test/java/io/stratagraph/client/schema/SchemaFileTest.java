@@ -31,6 +31,30 @@ class SchemaFileTest {
                         List.of(new EdgeOrder("paid", "created_at"))));
     }
 
+    @Test
+    void resolvesAliases() {
+        String yaml = """
+                indexes:
+                  - {label: &account_label account, property: phone, type: &text string}
+                  - {label: *account_label , property: email, type: *text , unique: true}
+                edge_order:
+                  - &payment_time {label: paid, property: &time created_at}
+                expiry:
+                  - {<<: *payment_time , element: edge, after: &period 1m}
+                  - {element: vertex, label: *account_label , property: *time , after: *period }
+                """;
+
+        assertThat(SchemaFile.parse(yaml, "schema.yaml"))
+                .isEqualTo(new SchemaSpec(
+                        List.of(
+                                new SchemaSpec.Index("account", "phone", IndexType.STRING, false),
+                                new SchemaSpec.Index("account", "email", IndexType.STRING, true)),
+                        List.of(new EdgeOrder("paid", "created_at")),
+                        List.of(
+                                new ExpiryRule(ExpiryRule.Element.EDGE, "paid", "created_at", 60),
+                                new ExpiryRule(ExpiryRule.Element.VERTEX, "account", "created_at", 60))));
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"card", "no", "007", "a: {b}, #c", "quote\"\\", "line\nbreak", "straße"})
     void readsWhatShowPrints(String name) {
@@ -68,6 +92,7 @@ class SchemaFileTest {
             indexes: [{label: a, property: b, type: ip, unique: 1}] | expected true or false
             indexes: [{label: 007, property: b, type: ip}]          | in quotes
             indexes: [{label: a                                     | schema.yaml:1: invalid YAML
+            indexes: [{label: *absent , property: b, type: ip}]     | alias
             {indexes: [], indexes: []}                              | Duplicate
             edge_order: [{label: a, property: b}, {label: a, property: c}] | two edge orders
             indexes: [{label: , property: b, type: ip}]             | expected a name
