@@ -7,6 +7,7 @@ import io.stratagraph.front.admin.VertexOperations;
 import io.stratagraph.front.admin.index.IndexOperations;
 import io.stratagraph.front.admin.schema.IndexNotices;
 import io.stratagraph.front.admin.schema.SchemaOperations;
+import io.stratagraph.front.expiry.ExpiryNotices;
 import io.stratagraph.front.load.LoadOperation;
 import io.stratagraph.front.load.PropertyOperation;
 import io.stratagraph.front.load.RestoreOperations;
@@ -22,6 +23,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** The operator commands that a front server serves. */
 final class AdminOperations {
@@ -30,7 +32,16 @@ final class AdminOperations {
     /** Creates the operations of one lane, on its loop. */
     static List<AdminOperation> create(NodeRuntime runtime, ClusterView view, TransactionManager transactions) {
         List<AdminOperation> operations = new ArrayList<>();
-        operations.addAll(ClusterOperations.create(view, new IndexNotices(view, transactions)::listNotices));
+        IndexNotices indexNotices = new IndexNotices(view, transactions);
+        ExpiryNotices expiryNotices = new ExpiryNotices(runtime.getLoop(), view);
+        operations.addAll(ClusterOperations.create(
+                view,
+                () -> indexNotices
+                        .listNotices()
+                        .thenCombine(
+                                expiryNotices.listNotices(),
+                                (first, second) -> Stream.concat(first.stream(), second.stream())
+                                        .toList())));
         operations.addAll(SchemaOperations.create(runtime, view, transactions));
         operations.addAll(IndexOperations.create(runtime, view));
         operations.addAll(GraphOperations.create(runtime, view));

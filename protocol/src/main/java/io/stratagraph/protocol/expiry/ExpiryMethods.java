@@ -1,6 +1,7 @@
 package io.stratagraph.protocol.expiry;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.schema.ExpiryRule;
 import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
 import io.stratagraph.protocol.storage.ReadResult;
@@ -26,7 +27,16 @@ public final class ExpiryMethods {
             .withWorkClass(WorkClass.BACKGROUND)
             .withPartition(ScanRequest::partition);
 
+    /** Served by the partition's leader, under {@link FeatureVersion#SEARCH_VALIDATION}. */
+    public static final RpcMethod<Integer, InvalidTimes> FIND_INVALID_TIMES = RpcMethod.of(
+                    59, "expiry.findInvalidTimes", Integer.class, InvalidTimes.class)
+            .withPartition(partition -> partition);
+
     private ExpiryMethods() {}
+
+    /** The {@code rules} whose last scan of a partition met a value that is no time. {@code redirect} is null in a leader's response. */
+    public record InvalidTimes(
+            List<ExpiryRule> rules, @Nullable Redirect redirect) {}
 
     /** The wall clock of one storage node. */
     public record WallTime(String nodeName, long epochMillis) {}

@@ -64,6 +64,7 @@ public final class GraphStore implements AutoCloseable {
     private final EdgeTable edges;
     private final ClaimTable claims;
     private final MarkedVertices marks;
+    private final InvalidExpiryTimes invalidExpiryTimes = new InvalidExpiryTimes();
     private long addedElementCount;
     private final AdjacencyReader adjacency;
     private final EdgeOrderMigration migration;
@@ -119,6 +120,7 @@ public final class GraphStore implements AutoCloseable {
         vertices.setSchema(schema);
         claims.setSchema(schema);
         claimSweep.setSchema(schema);
+        invalidExpiryTimes.setSchema(schema);
         if (edgeLayouts.setOrders(schema.edgeOrders(), names)) {
             migration.restart();
         }
@@ -313,12 +315,20 @@ public final class GraphStore implements AutoCloseable {
         store.checkDiskCapacity(WorkClass.BACKGROUND);
         ExpiryScanner scanner = new ExpiryScanner(layout, names.getReadOnlyCopy(), scan);
         return store.scanAsync(
-                layout.getRange(scanner.getSpace()), timestamp, WorkClass.BACKGROUND, null, scanner::readPage);
+                        layout.getRange(scanner.getSpace()), timestamp, WorkClass.BACKGROUND, null, scanner::readPage)
+                .thenApply(page -> {
+                    invalidExpiryTimes.recordPage(page, scan.rules());
+                    return page.expired();
+                });
     }
 
     /** Returns the number of vertices and outgoing edges added since this store was opened. */
     public long getAddedElementCount() {
         return addedElementCount;
+    }
+
+    public InvalidExpiryTimes getInvalidExpiryTimes() {
+        return invalidExpiryTimes;
     }
 
     public MarkedVertices getMarkedVertices() {

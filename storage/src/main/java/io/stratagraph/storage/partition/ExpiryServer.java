@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
 import io.stratagraph.protocol.expiry.ExpiryMethods;
+import io.stratagraph.protocol.expiry.ExpiryMethods.InvalidTimes;
 import io.stratagraph.protocol.expiry.ExpiryMethods.Lease;
 import io.stratagraph.protocol.expiry.ExpiryMethods.LeaseRequest;
 import io.stratagraph.protocol.expiry.ExpiryMethods.ScanRequest;
@@ -14,8 +15,10 @@ import io.stratagraph.runtime.Rpc;
 import io.stratagraph.storage.graph.GraphStore;
 import io.stratagraph.storage.partition.leader.PartitionLeader;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Serves {@link ExpiryMethods}. */
 final class ExpiryServer {
@@ -37,11 +40,24 @@ final class ExpiryServer {
                 (_, _) -> completedFuture(new WallTime(nodeName, runtime.getEpochMillis())));
         rpc.register(ExpiryMethods.ACQUIRE_LEASE, (_, request) -> completedFuture(acquireLease(request)));
         rpc.register(ExpiryMethods.SCAN, (_, request) -> scanExpired(request));
+        rpc.register(ExpiryMethods.FIND_INVALID_TIMES, (_, partition) -> completedFuture(findInvalidTimes(partition)));
+    }
+
+    private InvalidTimes findInvalidTimes(int partition) {
+        PartitionLeader leader = findLeader(partition);
+        return leader == null
+                ? new InvalidTimes(List.of(), new Redirect(host.getLeaderHint(partition)))
+                : new InvalidTimes(
+                        leader.term.state.getGraph().getInvalidExpiryTimes().listRules(), null);
+    }
+
+    private @Nullable PartitionLeader findLeader(int partition) {
+        PartitionReplica replica = host.findReplica(partition);
+        return replica == null ? null : replica.getLeader();
     }
 
     private Lease acquireLease(LeaseRequest request) {
-        PartitionReplica replica = host.findReplica(request.partition());
-        PartitionLeader leader = replica == null ? null : replica.getLeader();
+        PartitionLeader leader = findLeader(request.partition());
         if (leader == null) {
             return new Lease(false, null, 0, new Redirect(host.getLeaderHint(request.partition())));
         }

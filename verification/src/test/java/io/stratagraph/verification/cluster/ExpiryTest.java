@@ -1,13 +1,22 @@
 package io.stratagraph.verification.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.client.AdminClient;
+import io.stratagraph.client.schema.SchemaClient;
+import io.stratagraph.client.schema.SchemaFile;
+import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.admin.AdminProtocol;
+import io.stratagraph.protocol.admin.ApplyOptions;
+import io.stratagraph.protocol.admin.SchemaReport;
 import io.stratagraph.verification.cluster.TestCluster.CommandResult;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -59,25 +68,48 @@ class ExpiryTest {
     void removesExactlyTheExpiredElements() throws InterruptedException {
         long recentMillis = System.currentTimeMillis() - Duration.ofMinutes(20).toMillis();
         runQuery("""
-                g.addV('account').property(id, 'a').property('at', 0).as('a').
-                addV('session').property(id, 'old').property('at', 1000L).property('token', 't').as('old').
+                g.addV('account').property(id, 'a').property('at', 1500000000).as('a').
+                addV('session').property(id, 'old').property('at', 1500000000000L).property('token', 't').as('old').
                 addV('session').property(id, 'oldDate').property('at', datetime('2020-01-01')).
                 addV('session').property(id, 'recent').property('at', %1$dL).as('recent').
-                addV('session').property(id, 'mixed').property(list, 'at', 0).property(list, 'at', %1$dL).
-                addV('session').property(id, 'text').property('at', '1000').
+                addV('session').property(id, 'mixed').property(list, 'at', 1500000000).property(list, 'at', %1$dL).
+                addV('session').property(id, 'text').property('at', '1500000000').
+                addV('session').property(id, 'zero').property('at', 0).
                 addV('session').property(id, 'absent').
                 addE('owns').from('a').to('old').property(id, 'ownsOld').
-                addE('owns').from('a').to('recent').property(id, 'otherLabel').property('at', 0).
-                addE('paid').from('a').to('recent').property(id, 'oldPaid').property('at', 5.5d).
+                addE('owns').from('a').to('recent').property(id, 'otherLabel').property('at', 1500000000).
+                addE('paid').from('a').to('recent').property(id, 'oldPaid').property('at', 1500000000.5d).
                 addE('paid').from('recent').to('a').property('at', datetime('2020-01-01')).
                 addE('paid').from('a').to('a').property(id, 'notANumber').property('at', NaN).
                 addE('paid').from('a').to('recent').property(id, 'recentPaid').property('at', %1$dL)""".formatted(recentMillis));
 
-        waitForResults("g.V().hasLabel('session', 'account').id()", "a", "absent", "mixed", "recent", "text");
+        waitForResults("g.V().hasLabel('session', 'account').id()", "a", "absent", "mixed", "recent", "text", "zero");
         waitForResults("g.V('a').bothE().dedup().id()", "notANumber", "otherLabel", "recentPaid");
         assertThat(runQuery(
                         "g.V('a').property('token', 't').addE('owns').to(V('recent')).property(id, 'oldPaid').id()"))
                 .containsExactly("oldPaid");
+
+        waitForValues(ExpiryTest::listReportedRules, "paid.at", "session.at");
+        runQuery("g.V('text', 'zero').properties('at').drop()");
+        waitForValues(ExpiryTest::listReportedRules, "paid.at");
+    }
+
+    @Test
+    void restartWithOutdatedFileKeepsExpiryRules() {
+        SchemaClient client = new SchemaClient(new AdminClient(cluster.getEndpoint(0)));
+        List<SchemaReport.Expiry> expectedRules = client.show().expiry();
+        SchemaSpec outdated = SchemaFile.parse(
+                SCHEMA.replace("90d", "1d").replace("label: session", "label: account"), "outdated.yaml");
+        List<String> messages = new ArrayList<>();
+
+        client.applyAtStart(outdated, messages::add);
+
+        assertThat(messages)
+                .filteredOn(message -> message.startsWith("Not added"))
+                .hasSize(2);
+        assertThatThrownBy(() -> client.apply(outdated, ApplyOptions.KEEP_EXISTING, messages::add))
+                .hasMessageContainingAll("edge expiry paid.at after 90d", "--allow-drop");
+        assertThat(client.show().expiry()).isEqualTo(expectedRules);
     }
 
     @Test
@@ -142,11 +174,23 @@ class ExpiryTest {
         return cluster.runSuccessfully("query", query).lines().sorted().toList();
     }
 
+    private static List<String> listReportedRules() {
+        String status = cluster.runCommand("cluster", "status").output();
+        return Stream.of("paid.at", "session.at")
+                .filter(rule -> status.contains("expiry " + rule))
+                .toList();
+    }
+
     private static void waitForResults(String query, String... sortedResults) throws InterruptedException {
+        waitForValues(() -> runQuery(query), sortedResults);
+    }
+
+    private static void waitForValues(Supplier<List<String>> reader, String... expectedValues)
+            throws InterruptedException {
         long deadlineNanos = System.nanoTime() + EXPIRY_TIMEOUT.toNanos();
-        while (!runQuery(query).equals(List.of(sortedResults)) && System.nanoTime() - deadlineNanos < 0) {
+        while (!reader.get().equals(List.of(expectedValues)) && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(200);
         }
-        assertThat(runQuery(query)).containsExactly(sortedResults);
+        assertThat(reader.get()).containsExactly(expectedValues);
     }
 }
