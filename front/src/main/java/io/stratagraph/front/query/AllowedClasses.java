@@ -51,6 +51,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.strategy.verification.Rese
 import org.apache.tinkerpop.gremlin.process.traversal.strategy.verification.StandardVerificationStrategy;
 import org.apache.tinkerpop.gremlin.structure.util.detached.DetachedFactory;
 import org.apache.tinkerpop.gremlin.structure.util.reference.ReferenceFactory;
+import org.jspecify.annotations.Nullable;
 
 /** The only classes that a client can name: traversal strategies and value types. No class is loaded by name. */
 public final class AllowedClasses {
@@ -142,7 +143,15 @@ public final class AllowedClasses {
         }
         Map<String, Object> copy = new LinkedHashMap<>();
         options.forEach((key, value) -> copy.put(String.valueOf(key), value));
-        return new TraversalStrategyProxy(strategyClass, new MapConfiguration(copy));
+        return new TraversalStrategyProxy(strategyClass, createConfiguration(copy));
+    }
+
+    /** Returns {@code options} as literal values. By default, a configuration replaces {@code ${file:...}} by the content of a file. */
+    static Configuration createConfiguration(Map<String, ? extends @Nullable Object> options) {
+        MapConfiguration configuration = new MapConfiguration(options);
+        configuration.setInterpolator(null);
+        configuration.setTrimmingDisabled(true);
+        return configuration;
     }
 
     /** Refuses a strategy that needs a GraphComputer or whose options are unknown or name another class. */

@@ -103,12 +103,10 @@ public final class TraversalBuilder {
 
     /** A strategy class has a static {@code instance()} if it needs no options, and {@code create()} if it takes any. */
     private static Object buildStrategy(TraversalStrategyProxy<?> strategy) {
-        BaseConfiguration options = new BaseConfiguration();
-        options.setListDelimiterHandler(GremlinDisabledListDelimiterHandler.instance());
         Configuration arguments = strategy.getConfiguration();
-        arguments
-                .getKeys()
-                .forEachRemaining(key -> options.setProperty(key, buildArgument(arguments.getProperty(key))));
+        Map<String, @Nullable Object> values = new LinkedHashMap<>();
+        arguments.getKeys().forEachRemaining(key -> values.put(key, buildArgument(arguments.getProperty(key))));
+        Configuration options = AllowedClasses.createConfiguration(values);
         Class<?> type = strategy.getStrategyClass();
         try {
             return options.isEmpty()

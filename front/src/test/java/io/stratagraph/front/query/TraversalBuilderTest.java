@@ -1,5 +1,7 @@
 package io.stratagraph.front.query;
 
+import org.apache.tinkerpop.gremlin.process.traversal.strategy.decoration.PartitionStrategy;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -42,6 +44,15 @@ class TraversalBuilderTest {
         assertThatThrownBy(() -> buildTraversal(script))
                 .hasMessageStartingWith("INVALID_REQUEST: ")
                 .hasMessageContaining(expectedReason);
+    }
+
+    @Test
+    void takesStrategyOptionsLiterally() {
+        String option = "${sys:java.version}";
+        Traversal<?, ?> traversal = buildTraversal("g.withStrategies(PartitionStrategy(partitionKey: '%s')).V()".formatted(option));
+
+        assertThat(traversal.asAdmin().getStrategies().getStrategy(PartitionStrategy.class)).map(PartitionStrategy::getPartitionKey).hasValue(option);
+        assertThat(AllowedClasses.createStrategy("PartitionStrategy", Map.of("partitionKey", option)).getConfiguration().getString("partitionKey")).isEqualTo(option);
     }
 
     private static Traversal<?, ?> buildTraversal(String script) {
