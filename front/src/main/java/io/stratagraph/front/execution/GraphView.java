@@ -188,7 +188,7 @@ final class GraphView {
                 checkNotRemoved(vertex);
                 searchResults
                         .keySet()
-                        .removeIf(search -> search.order() != null
+                        .removeIf(search -> search.order() != null || !search.disjunctions().isEmpty()
                                 || search.filter().getTestedKeys().includesKey(key));
                 transaction.setProperty(
                         vertex.getId(), key, value == null ? List.of() : List.of(PropertyValue.of(value)));
