@@ -12,9 +12,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.apache.commons.configuration2.BaseConfiguration;
 import org.apache.commons.configuration2.Configuration;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.Scope;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
@@ -22,7 +22,6 @@ import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSo
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
 import org.apache.tinkerpop.gremlin.process.traversal.lambda.CardinalityValueTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.strategy.TraversalStrategyProxy;
-import org.apache.tinkerpop.gremlin.util.GremlinDisabledListDelimiterHandler;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +83,8 @@ public final class TraversalBuilder {
                 yield new CardinalityValueTraversal(value.getCardinality(), buildArgument(value.getValue()));
             }
             case TraversalStrategyProxy<?> strategy -> buildStrategy(strategy);
-            // Steps modify some collections, and the bytecode is used again by the next attempt of a transaction.
+            // Steps modify predicates and collections, and the next attempt of a transaction uses the bytecode again.
+            case P<?> predicate -> predicate.clone();
             case List<?> items -> buildItems(items, new ArrayList<>(items.size()));
             case Set<?> items -> buildItems(items, new LinkedHashSet<>());
             case Map<?, ?> map -> {

@@ -1,15 +1,16 @@
 package io.stratagraph.front.query;
 
-import org.apache.tinkerpop.gremlin.process.traversal.strategy.decoration.PartitionStrategy;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Map;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
+import org.apache.tinkerpop.gremlin.process.traversal.strategy.decoration.PartitionStrategy;
 import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TraversalBuilderTest {
     @ParameterizedTest
@@ -46,13 +47,41 @@ class TraversalBuilderTest {
                 .hasMessageContaining(expectedReason);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "neq('a')",
+                "not(eq('a'))",
+                "neq('a').and(eq('b'))",
+                "eq('a').or(eq('b'))",
+                "without('seen')",
+                "notContaining('a')"
+            })
+    void buildsTheSameTraversalForEachAttempt(String predicate) {
+        Statement statement = StatementRecorder.recordResultStatement(
+                "g.inject('b').as('a').aggregate('seen').constant('c').as('b').where(%s)".formatted(predicate),
+                Map.of());
+
+        for (int attempt = 0; attempt < 3; attempt++) {
+            assertThat(TraversalBuilder.buildTraversal(EmptyGraph.instance().traversal(), statement)
+                            .toList())
+                    .hasToString("[c]");
+        }
+    }
+
     @Test
     void takesStrategyOptionsLiterally() {
         String option = "${sys:java.version}";
-        Traversal<?, ?> traversal = buildTraversal("g.withStrategies(PartitionStrategy(partitionKey: '%s')).V()".formatted(option));
+        Traversal<?, ?> traversal =
+                buildTraversal("g.withStrategies(PartitionStrategy(partitionKey: '%s')).V()".formatted(option));
 
-        assertThat(traversal.asAdmin().getStrategies().getStrategy(PartitionStrategy.class)).map(PartitionStrategy::getPartitionKey).hasValue(option);
-        assertThat(AllowedClasses.createStrategy("PartitionStrategy", Map.of("partitionKey", option)).getConfiguration().getString("partitionKey")).isEqualTo(option);
+        assertThat(traversal.asAdmin().getStrategies().getStrategy(PartitionStrategy.class))
+                .map(PartitionStrategy::getPartitionKey)
+                .hasValue(option);
+        assertThat(AllowedClasses.createStrategy("PartitionStrategy", Map.of("partitionKey", option))
+                        .getConfiguration()
+                        .getString("partitionKey"))
+                .isEqualTo(option);
     }
 
     private static Traversal<?, ?> buildTraversal(String script) {
