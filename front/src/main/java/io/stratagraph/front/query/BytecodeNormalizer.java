@@ -76,6 +76,11 @@ final class BytecodeNormalizer {
         return options;
     }
 
+    /** Removes the option {@code key}, and returns its value or null. */
+    @Nullable Object removeOption(String key) {
+        return options.isEmpty() ? null : options.remove(key);
+    }
+
     Bytecode normalizeRoot(Bytecode bytecode) {
         List<Bytecode.Instruction> sources = bytecode.getSourceInstructions();
         if (!sources.isEmpty()) {

@@ -2,8 +2,11 @@ package io.stratagraph.front.query;
 
 import io.stratagraph.model.StratagraphException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
@@ -16,11 +19,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Query {
     public static final String IDEMPOTENCY_KEY = "idempotencyKey";
+    public static final String ISOLATION = "isolation";
+    public static final String SNAPSHOT_ISOLATION = "snapshot";
+    public static final String SERIALIZABLE_ISOLATION = "serializable";
 
     private final BytecodeNormalizer normalizer = new BytecodeNormalizer();
     private final List<Statement> statements = new ArrayList<>(1);
     private final @Nullable String script;
     private final Map<String, ?> bindings;
+    /** The values that the statements give to {@link #ISOLATION}, with null if one gives none. */
+    private final Set<@Nullable Object> isolationLevels = new LinkedHashSet<>(2);
+
     private UnaryOperator<Statement> statementRewrite = UnaryOperator.identity();
     private List<String> bindingUses = List.of();
     private boolean hasGeneratedLiteral;
@@ -37,7 +46,7 @@ public final class Query {
     public static Query fromBytecode(Bytecode bytecode) {
         Query query = new Query(null, Map.of());
         if (!bytecode.getStepInstructions().isEmpty()) {
-            query.statements.add(new Statement(query.normalizeRoot(bytecode)));
+            query.statements.add(new Statement(query.normalizeRoot(bytecode, false)));
         } else if (GraphOp.TX_COMMIT.equals(bytecode)) {
             query.transactionEnd = TransactionControl.COMMIT;
         } else if (GraphOp.TX_ROLLBACK.equals(bytecode)) {
@@ -165,7 +174,26 @@ public final class Query {
 
     /** Returns the options set by {@code g.with()}. */
     public Map<String, Object> getOptions() {
-        return normalizer.getOptions();
+        Object isolation = findStrongestIsolation();
+        if (isolation == null) {
+            return normalizer.getOptions();
+        }
+        Map<String, Object> options = new HashMap<>(normalizer.getOptions());
+        options.put(ISOLATION, isolation);
+        return options;
+    }
+
+    /** A request has one isolation level, which must satisfy every statement. An invalid level ranks first, so that it is refused. */
+    private @Nullable Object findStrongestIsolation() {
+        Object strongest = isolationLevels.isEmpty() || isolationLevels.contains(null) ? null : SNAPSHOT_ISOLATION;
+        for (Object level : isolationLevels) {
+            if (SERIALIZABLE_ISOLATION.equals(level)) {
+                strongest = level;
+            } else if (level != null && !level.equals(SNAPSHOT_ISOLATION)) {
+                return level;
+            }
+        }
+        return strongest;
     }
 
     /**
@@ -206,10 +234,14 @@ public final class Query {
     }
 
     /** Also refuses an idempotency key in a position where it would not protect the write. */
-    private Bytecode normalizeRoot(Bytecode bytecode) {
-        Object earlierKey = getOptions().get(IDEMPOTENCY_KEY);
+    private Bytecode normalizeRoot(Bytecode bytecode, boolean isArgument) {
+        Object earlierKey = normalizer.getOptions().get(IDEMPOTENCY_KEY);
         Bytecode normalized = normalizer.normalizeRoot(bytecode);
-        if (earlierKey != null && !earlierKey.equals(getOptions().get(IDEMPOTENCY_KEY))) {
+        Object isolation = normalizer.removeOption(ISOLATION);
+        if (isolation != null || !isArgument) {
+            isolationLevels.add(isolation);
+        }
+        if (earlierKey != null && !earlierKey.equals(normalizer.getOptions().get(IDEMPOTENCY_KEY))) {
             throw StratagraphException.invalidRequest(
                     "the statements give different values of idempotencyKey; a script is one write with one key");
         }
@@ -248,7 +280,7 @@ public final class Query {
     /** Returns a placeholder, because the value is known only when the script runs. */
     private Object addArgumentStatement(Statement statement) {
         hasArgumentStatements = true;
-        normalizeRoot(statement.bytecode());
+        normalizeRoot(statement.bytecode(), true);
         return "";
     }
 
@@ -259,7 +291,7 @@ public final class Query {
         if (hasStatements()) {
             checkNoEffectIsSkipped();
         }
-        statements.add(statement.withBytecode(normalizeRoot(statement.bytecode())));
+        statements.add(statement.withBytecode(normalizeRoot(statement.bytecode(), false)));
     }
 
     /** A statement that another one follows runs only through its terminal method. */

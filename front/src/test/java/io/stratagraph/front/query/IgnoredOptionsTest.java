@@ -28,4 +28,20 @@ class IgnoredOptionsTest {
 
         assertThat(Query.fromScript(script, Map.of()).getOptions()).containsEntry("idempotencyKey", "a");
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            g.with('isolation', 'serializable').addV().iterate(); g.with('isolation', 'snapshot').addV() | serializable
+            g.with('isolation', 'snapshot').addV().iterate(); g.with('isolation', 'serializable').addV() | serializable
+            g.addV().iterate(); g.with('isolation', 'snapshot').addV()                                   |
+            g.with('isolation', 'snapshot').addV().iterate(); g.addV()                                   |
+            g.V(1).addE('e').to(g.with('isolation', 'snapshot').V(2).next())                             |
+            g.with('isolation', 'snapshot').addV().iterate(); g.with('isolation', 'snapshot').addV()     | snapshot
+            g.with('isolation', 'snapshot').V(1).addE('e').to(g.V(2).next())                             | snapshot
+            g.with('isolation', 'invalid').addV().iterate(); g.with('isolation', 'serializable').addV()  | invalid
+            """)
+    void selectsTheStrongestIsolationOfAllStatements(String script, String expectedLevel) {
+        assertThat(Query.fromScript(script, Map.of()).getOptions().get("isolation"))
+                .isEqualTo(expectedLevel);
+    }
 }
