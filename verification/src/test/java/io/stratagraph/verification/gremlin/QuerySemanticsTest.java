@@ -1,5 +1,7 @@
 package io.stratagraph.verification.gremlin;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.verification.cluster.TestCluster;
@@ -84,8 +86,32 @@ class QuerySemanticsTest {
         assertThat(fallback.lines().toList().getLast()).containsPattern(expectedStep);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            V().is(eq(account)).id()                                          | [a2]
+            V().is(not(within([account]))).id().order()                       | [a1, a3, a4]
+            V().is(eq(1).or(eq(account))).id()                                | [a2]
+            V('a2').fold().is(eq([account])).count()                          | [1]
+            V().fold().any(eq(account)).count()                               | [1]
+            V('a2').choose(eq(account),constant('same'),constant('other'))    | [same]
+            V('a1').outE().is(neq(kept)).drop().iterate(); g.V('a1').out().id() | [a3]
+            """)
+    void comparesWithElementsThatTheClientSends(String steps, String expected) {
+        for (String source : SOURCES) {
+            runScript(client, CREATE_GRAPH);
+            Map<String, Object> bindings = Map.of(
+                    "account", client.submit("g.V('a2')").one().getVertex(),
+                    "kept", client.submit("g.V('a1').outE('knows')").one().getEdge());
+            assertThat(runScript(client, source + "." + steps, bindings)).as(source).isEqualTo(expected);
+        }
+    }
+
     private static String runScript(Client target, String script) {
-        return target.submit(script).all().join().stream()
+        return runScript(target, script, Map.of());
+    }
+
+    private static String runScript(Client target, String script, Map<String, Object> bindings) {
+        return target.submit(script, bindings).all().join().stream()
                 .map(Result::getObject)
                 .toList()
                 .toString();

@@ -22,6 +22,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.Bytecode.Instruction;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.Pick;
 import org.apache.tinkerpop.gremlin.process.traversal.Scope;
+import org.apache.tinkerpop.gremlin.process.traversal.util.ConnectiveP;
 import org.apache.tinkerpop.gremlin.structure.Vertex;
 import org.jspecify.annotations.Nullable;
 
@@ -132,9 +133,20 @@ final class Arguments {
     /** Converts the argument of {@code is} or {@code has}: a predicate, or a value to compare with. */
     @SuppressWarnings("unchecked")
     static P<Object> toPredicate(@Nullable Object argument) {
-        return argument instanceof P<?> predicate
-                ? (P<Object>) predicate
-                : CanonicalPredicate.convert(P.eq(toScalar(argument)));
+        if (!(argument instanceof P<?> predicate)) {
+            return CanonicalPredicate.convert(P.eq(toScalar(argument)));
+        }
+        requireLiteralOperands(predicate);
+        return (P<Object>) predicate;
+    }
+
+    /** An element, a property or a path that a client sends equals none of the executor's values. */
+    private static void requireLiteralOperands(P<?> predicate) {
+        if (predicate instanceof ConnectiveP<?> connective) {
+            connective.getPredicates().forEach(Arguments::requireLiteralOperands);
+        } else if (!(predicate.getValue() instanceof Class)) {
+            toLiteral(predicate.getValue());
+        }
     }
 
     /** Returns the items of the only argument if that is a collection, and otherwise the arguments. */
