@@ -80,12 +80,11 @@ public final class StorageStrategy extends AbstractTraversalStrategy<TraversalSt
         for (Step step : List.copyOf(traversal.getSteps())) {
             if (step instanceof GValueHolder<?, ?> placeholder) {
                 placeholder.reduce();
-            } else if (step instanceof HasStep<?> has) {
+            }
+            if (step instanceof HasStep<?> has) {
                 for (HasContainer container : List.copyOf(has.getHasContainers())) {
-                    if (T.id.getAccessor().equals(container.getKey())) {
-                        has.removeHasContainer(container);
-                        has.addHasContainer(new StrictIdContainer(container.getPredicate()));
-                    }
+                    has.removeHasContainer(container);
+                    has.addHasContainer(T.id.getAccessor().equals(container.getKey()) ? new StrictIdContainer(container.getPredicate()) : container);
                 }
             }
         }
