@@ -42,6 +42,8 @@ final class BytecodeNormalizer {
         REDUCING,
         OPTION,
         WHERE,
+        /** Compares with its arguments. */
+        COMPARING,
         /** Has a form that only TinkerPop 3.7 accepts. */
         LEGACY,
         SORT,
@@ -77,7 +79,8 @@ final class BytecodeNormalizer {
     }
 
     /** Removes the option {@code key}, and returns its value or null. */
-    @Nullable Object removeOption(String key) {
+    @Nullable
+    Object removeOption(String key) {
         return options.isEmpty() ? null : options.remove(key);
     }
 
@@ -154,6 +157,15 @@ final class BytecodeNormalizer {
                 case SORT -> hasSort = true;
                 case VALUE_MAP -> hasValueMap = true;
                 case LEGACY -> hasLegacyStep |= LegacySteps.isLegacy(step);
+                case COMPARING -> {
+                    if (LegacySteps.isLegacy(step)) {
+                        hasLegacyStep = true;
+                    } else {
+                        for (Object argument : step.getArguments()) {
+                            StepArguments.checkComparedOperand(step.getOperator(), argument);
+                        }
+                    }
+                }
                 case UNSUPPORTED ->
                     throw StratagraphException.invalidRequest(step.getOperator()
                             + "() is not supported: the server has no GraphComputer and reads or writes no files");
@@ -247,6 +259,7 @@ final class BytecodeNormalizer {
         }
         Object operand = predicate.getValue();
         Object normalized = normalizeValue(operand, depth + 1);
+        StepArguments.checkComparedOperand(name, normalized);
         return CanonicalPredicate.convert(
                 Objects.equals(normalized, operand) ? predicate : Predicates.create(name, Arrays.asList(normalized)));
     }
@@ -287,7 +300,8 @@ final class BytecodeNormalizer {
         List.of("fold", "sack").forEach(name -> kinds.put(name, StepKind.REDUCING));
         kinds.put("option", StepKind.OPTION);
         kinds.put("where", StepKind.WHERE);
-        List.of("none", "store", "aggregate", "has").forEach(name -> kinds.put(name, StepKind.LEGACY));
+        List.of("none", "store", "aggregate").forEach(name -> kinds.put(name, StepKind.LEGACY));
+        List.of("V", "E", "is", "has", "hasId", "hasValue").forEach(name -> kinds.put(name, StepKind.COMPARING));
         List.of("io", "read", "write", "program", "pageRank", "peerPressure", "connectedComponent", "shortestPath")
                 .forEach(name -> kinds.put(name, StepKind.UNSUPPORTED));
         kinds.put("order", StepKind.SORT);

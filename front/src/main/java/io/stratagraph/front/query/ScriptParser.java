@@ -376,7 +376,7 @@ final class ScriptParser {
         if (COMPARISONS.contains(name) && arguments.size() != 1) {
             throw scanner.newSyntaxError(name + "() takes one value; within() and without() take several");
         }
-        if (containsTraversal(arguments)) {
+        if (StepArguments.containsTraversal(arguments)) {
             throw scanner.newSyntaxError(name + "() takes values and runs no traversal; compare results with where()");
         }
         if (name.equals("typeOf") && arguments.size() == 1) {
@@ -387,15 +387,6 @@ final class ScriptParser {
             }
         }
         return Predicates.create(name, arguments);
-    }
-
-    private static boolean containsTraversal(@Nullable Object value) {
-        return switch (value) {
-            case Bytecode _ -> true;
-            case Map<?, ?> map -> containsTraversal(map.keySet()) || containsTraversal(map.values());
-            case Collection<?> items -> items.stream().anyMatch(ScriptParser::containsTraversal);
-            case null, default -> false;
-        };
     }
 
     private Object createTypedLiteral(String typeName, List<@Nullable Object> arguments) {

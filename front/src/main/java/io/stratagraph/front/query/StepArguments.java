@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.Merge;
@@ -29,6 +30,23 @@ final class StepArguments {
                 throw StratagraphException.invalidRequest(
                         "a predicate of where() takes one step label or side-effect key; join several with and() or or(), and use is() to compare with values");
             }
+        }
+    }
+
+    static boolean containsTraversal(@Nullable Object value) {
+        return switch (value) {
+            case Bytecode _ -> true;
+            case Map<?, ?> map -> containsTraversal(map.keySet()) || containsTraversal(map.values());
+            case Collection<?> items -> items.stream().anyMatch(StepArguments::containsTraversal);
+            case null, default -> false;
+        };
+    }
+
+    /** Refuses a traversal in {@code operand} of the step or predicate {@code name}. TinkerPop would find it equal to nothing. */
+    static void checkComparedOperand(String name, @Nullable Object operand) {
+        if (containsTraversal(operand)) {
+            throw StratagraphException.invalidRequest(
+                    name + "() takes values and runs no traversal; compare results with where()");
         }
     }
 

@@ -1,0 +1,41 @@
+package io.stratagraph.front.query;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Map;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import org.apache.tinkerpop.gremlin.process.traversal.P;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StepArgumentsTest {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "is(select('x'))",
+                "has('account','score',select('x'))",
+                "has('tags',[select('x')])",
+                "hasId(select('x'))",
+                "hasId(1,select('x'))",
+                "properties().hasValue(select('x'))",
+                "V(select('x'))",
+                "E([select('x')])"
+            })
+    void refusesATraversalAsAComparedValue(String step) {
+        assertThatThrownBy(() -> Query.fromScript("g.V().as('x').not(%s).drop()".formatted(step), Map.of()))
+                .hasMessageStartingWith("INVALID_REQUEST")
+                .hasMessageContaining("runs no traversal");
+    }
+
+    @Test
+    void refusesATraversalInAPredicateOfBytecode() {
+        Bytecode bytecode = new Bytecode();
+        bytecode.addStep("V");
+        bytecode.addStep("is", P.neq(__.select("x").asAdmin().getBytecode()));
+
+        assertThatThrownBy(() -> Query.fromBytecode(bytecode))
+                .hasMessageContaining("neq() takes values and runs no traversal");
+    }
+}
