@@ -1,5 +1,6 @@
 package io.stratagraph.verification.gremlin;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.provider.CsvSource;
 import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -49,6 +50,7 @@ class QuerySemanticsTest {
                 indexes:
                   - {label: account, property: risk, type: long}
                   - {label: account, property: tag, type: string}
+                  - {label: address, property: street, type: text}
                 """);
         driver = cluster.openDriver(0);
         client = driver.connect();
@@ -104,6 +106,17 @@ class QuerySemanticsTest {
                     "kept", client.submit("g.V('a1').outE('knows')").one().getEdge());
             assertThat(runScript(client, source + "." + steps, bindings)).as(source).isEqualTo(expected);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"PartitionStrategy(partitionKey:'region',readPartitions:['eu'])", "SubgraphStrategy(vertices:has('region','eu'))"})
+    void searchesOnlyTheVerticesThatAStrategyPasses(String strategy) {
+        runScript(client, CREATE_GRAPH);
+        runScript(client, "g.inject('eu','us').as('r').addV('address').property('street','Main Street').property('region',select('r'))");
+
+        runScript(client, "g.withStrategies(%s).call('search',['label':'address','property':'street','words':'main']).drop()".formatted(strategy));
+
+        assertThat(runScript(client, "g.V().hasLabel('address').values('region')")).isEqualTo("[us]");
     }
 
     private static String runScript(Client target, String script) {

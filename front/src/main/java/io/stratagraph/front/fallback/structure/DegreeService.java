@@ -2,10 +2,12 @@ package io.stratagraph.front.fallback.structure;
 
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.query.AdjacencyQuery;
+import java.lang.reflect.Type;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.structure.Direction;
 import org.apache.tinkerpop.gremlin.structure.Vertex;
 import org.apache.tinkerpop.gremlin.structure.service.Service;
@@ -50,8 +52,12 @@ record DegreeService(TransactionGraph graph) implements Service<Object, Long>, S
         if (!(input.get() instanceof Vertex vertex)) {
             throw StratagraphException.invalidRequest("The input of service=%s must be a vertex".formatted(getName()));
         }
-        long degree = graph.countAdjacent(
-                vertex, AdjacencyRequest.of(getDirection(parameters), new String[0], AdjacencyQuery.Output.COUNT));
+        GraphTraversalSource filtered = GraphFilters.findFilteredSource(context);
+        long degree = filtered != null
+                ? filtered.V(vertex).toE(getDirection(parameters)).count().next()
+                : graph.countAdjacent(
+                        vertex,
+                        AdjacencyRequest.of(getDirection(parameters), new String[0], AdjacencyQuery.Output.COUNT));
         return CloseableIterator.of(List.of(degree).iterator());
     }
 

@@ -1,14 +1,18 @@
 package io.stratagraph.front.fallback.structure;
 
+import java.lang.reflect.Type;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.RangeGlobalStepContract;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.ProfileStep;
 import org.apache.tinkerpop.gremlin.structure.Vertex;
 import org.apache.tinkerpop.gremlin.structure.service.Service;
 import org.apache.tinkerpop.gremlin.structure.util.CloseableIterator;
+import org.apache.tinkerpop.gremlin.util.iterator.IteratorUtils;
 
 /** {@code call('search', parameters)}: searches an {@code ip} or {@code text} index. */
 @SuppressWarnings("rawtypes") // TinkerPop's service interfaces take raw maps.
@@ -55,7 +59,12 @@ record SearchService(ElementSearch search, Service.Type type)
         long high = consumer instanceof RangeGlobalStepContract<?> range ? range.getHighRange() : -1;
         // A range step pulls one traverser past its end.
         int expectedCount = high < 0 || high >= Integer.MAX_VALUE ? Integer.MAX_VALUE : (int) high + 1;
-        return CloseableIterator.of(search.searchTerms(parameters, expectedCount));
+        Iterator<Vertex> hits = search.searchTerms(parameters, expectedCount);
+        GraphTraversalSource filtered = GraphFilters.findFilteredSource(context);
+        return CloseableIterator.of(
+                filtered == null
+                        ? hits
+                        : IteratorUtils.filter(hits, hit -> filtered.V(hit).hasNext()));
     }
 
     @Override

@@ -1,7 +1,9 @@
 package io.stratagraph.front.fallback.structure;
 
+import io.stratagraph.front.plan.QueryPlan;
 import io.stratagraph.front.plan.build.ShortestPathCall;
 import io.stratagraph.front.plan.value.Values;
+import java.lang.reflect.Type;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Iterator;
@@ -10,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.tinkerpop.gremlin.process.traversal.Path;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.structure.Edge;
 import org.apache.tinkerpop.gremlin.structure.Element;
 import org.apache.tinkerpop.gremlin.structure.Vertex;
@@ -17,7 +20,7 @@ import org.apache.tinkerpop.gremlin.structure.service.Service;
 import org.apache.tinkerpop.gremlin.structure.util.CloseableIterator;
 import org.jspecify.annotations.Nullable;
 
-/** {@code call('shortestPath', parameters)} in a query that runs on the fallback. The search runs on the executor. */
+/** {@code call('shortestPath', parameters)} in a query that runs on the fallback. An unfiltered search runs on the executor. */
 @SuppressWarnings("rawtypes") // TinkerPop's service interfaces take raw maps.
 record ShortestPathService(TransactionGraph graph, Service.Type type)
         implements Service<Object, Path>, Service.ServiceFactory<Object, Path> {
@@ -53,7 +56,14 @@ record ShortestPathService(TransactionGraph graph, Service.Type type)
 
     @Override
     public CloseableIterator<Path> execute(ServiceCallContext context, Map parameters) {
-        List<@Nullable Object> paths = graph.getBridge().runPlan(ShortestPathCall.planCall(parameters));
+        // Planning also checks every parameter.
+        QueryPlan plan = ShortestPathCall.planCall(parameters);
+        GraphTraversalSource filtered = GraphFilters.findFilteredSource(context);
+        if (filtered != null) {
+            return CloseableIterator.of(new FilteredPathSearch(filtered, new ShortestPathCall(parameters))
+                    .findPath().stream().iterator());
+        }
+        List<@Nullable Object> paths = graph.getBridge().runPlan(plan);
         return CloseableIterator.of(paths.stream().map(this::attachPath).iterator());
     }
 

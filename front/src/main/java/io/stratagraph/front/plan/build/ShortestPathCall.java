@@ -54,7 +54,7 @@ public final class ShortestPathCall {
 
     private final Map<?, ?> parameters;
 
-    private ShortestPathCall(Map<?, ?> parameters) {
+    public ShortestPathCall(Map<?, ?> parameters) {
         this.parameters = parameters;
         for (Object name : parameters.keySet()) {
             if (name == null || !PARAMETER_DESCRIPTIONS.containsKey(name)) {
@@ -134,7 +134,7 @@ public final class ShortestPathCall {
                 new Test("maxDegree", count -> count instanceof Long degree && degree <= maxDegree));
     }
 
-    private ElementId parseVertexId(String name) {
+    public ElementId parseVertexId(String name) {
         Object value = parameters.get(name);
         ElementId id = ElementId.tryConvert(value instanceof Vertex vertex ? vertex.id() : value);
         if (id == null) {
@@ -143,7 +143,7 @@ public final class ShortestPathCall {
         return id;
     }
 
-    private List<Direction> parseDirections() {
+    public List<Direction> parseDirections() {
         Object value = parameters.get("direction");
         return switch (value == null ? "BOTH" : value.toString().toUpperCase(Locale.ROOT)) {
             case "OUT" -> List.of(Direction.OUT);
@@ -153,7 +153,7 @@ public final class ShortestPathCall {
         };
     }
 
-    private List<String> parseLabels() {
+    public List<String> parseLabels() {
         Object value = parameters.get("labels");
         Set<String> labels = new LinkedHashSet<>();
         for (Object item : value == null ? List.of() : Values.getItems(value)) {
@@ -165,7 +165,7 @@ public final class ShortestPathCall {
         return List.copyOf(labels);
     }
 
-    private long parseLimit(String name) {
+    public long parseLimit(String name) {
         return switch (parameters.get(name)) {
             case null -> PlanNode.UNBOUNDED;
             case Number limit when GremlinValues.isIntegral(limit) && limit.longValue() >= 0 -> limit.longValue();
@@ -173,7 +173,7 @@ public final class ShortestPathCall {
         };
     }
 
-    private boolean parseFlag(String name) {
+    public boolean parseFlag(String name) {
         return switch (parameters.get(name)) {
             case null -> false;
             case Boolean flag -> flag;
