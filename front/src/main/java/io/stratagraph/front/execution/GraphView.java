@@ -41,7 +41,7 @@ final class GraphView {
     private final GraphTransaction transaction;
     private final AdjacencyReader adjacency;
     private final RecordCache recordCache;
-    /** The current version of each edge that the query has changed. A removed edge has no properties. */
+    /** The current version of each edge that the statement has changed. A removed edge has no properties. */
     private final Map<EdgeKey, EdgeRecord> changedEdges;
 
     /** The small and complete results of searches, which a step in the middle of a plan repeats for every row. */
@@ -60,6 +60,15 @@ final class GraphView {
         this.removedVertices = isReadOnly ? Map.of() : new HashMap<>();
         this.recordCache = new RecordCache(isReadOnly, memory);
         this.adjacency = new AdjacencyReader(transaction.getReader(), memory);
+    }
+
+    /** Forgets the changed and removed elements. No value outlives its statement, and a new read includes all writes. */
+    void startStatement() {
+        if (hasChangedEdges()) {
+            changedEdges.clear();
+            removedEdges.clear();
+            removedVertices.clear();
+        }
     }
 
     RecordCache getRecordCache() {
@@ -188,7 +197,8 @@ final class GraphView {
                 checkNotRemoved(vertex);
                 searchResults
                         .keySet()
-                        .removeIf(search -> search.order() != null || !search.disjunctions().isEmpty()
+                        .removeIf(search -> search.order() != null
+                                || !search.disjunctions().isEmpty()
                                 || search.filter().getTestedKeys().includesKey(key));
                 transaction.setProperty(
                         vertex.getId(), key, value == null ? List.of() : List.of(PropertyValue.of(value)));
@@ -218,14 +228,11 @@ final class GraphView {
     void addEdge(EdgeRecord edge) {
         transaction.addEdge(edge);
         adjacency.invalidateEndpoints(edge.key());
-        if (removedEdges.remove(edge.key())) {
-            changedEdges.remove(edge.key());
-        }
     }
 
     void addVertex(VertexRecord vertex, boolean isIdGenerated) {
         transaction.addVertex(vertex, isIdGenerated);
-        removedVertices.remove(vertex.id());
+
         searchResults.clear();
     }
 

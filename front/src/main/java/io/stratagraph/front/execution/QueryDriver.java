@@ -77,7 +77,9 @@ public final class QueryDriver {
         List<Operator> statements = new ArrayList<>(plan.statements().size());
         for (List<PlanNode> statement : plan.statements()) {
             Scope scope = new Scope(context);
-            Operator source = statements.isEmpty() ? Operator.defer(_ -> prefetchVertices(plan)) : createSource();
+            Operator source = statements.isEmpty()
+                    ? Operator.defer(_ -> prefetchVertices(plan))
+                    : Operator.defer(_ -> createSource());
             boolean isLast = statements.size() == plan.statements().size() - 1;
             statements.add(
                     switch (isLast ? plan.report() : QueryPlan.Report.RESULTS) {
@@ -90,6 +92,7 @@ public final class QueryDriver {
     }
 
     private Operator createSource() {
+        context.graph.startStatement();
         return Operator.emitBatch(TraverserBatch.of(context.createStartRow()));
     }
 

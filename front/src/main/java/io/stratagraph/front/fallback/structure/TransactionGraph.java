@@ -156,7 +156,9 @@ public final class TransactionGraph implements Graph {
                 .orElseGet(() -> ElementIds.generateEdgeKey(random, outVertex.getId(), label, inVertex.getId()));
         EdgeRecord record = new EdgeRecord(key, KeyValues.collectProperties(keyValues));
         changeEdge(key, transaction -> transaction.addEdge(record));
-        return elements.addEdge(record);
+        StoredEdge edge = elements.addEdge(record);
+        edge.setEndpoints(io.stratagraph.model.graph.Direction.OUT, outVertex, inVertex);
+        return edge;
     }
 
     void changeEdge(EdgeKey key, Consumer<GraphTransaction> write) {

@@ -137,9 +137,25 @@ public final class QueryCompiler {
             default -> throw new UnsupportedStepException("the executor lacks this start step");
         }
         List<PlanNode> plan = new PlanBuilder(this, steps, null).buildNodes();
+        requireSupport(
+                !isMutating
+                        || !Plans.containsNode(plan, PlanNode.Drop.class::isInstance)
+                        || !Plans.containsNode(plan, QueryCompiler::addsSuppliedId),
+                "the statement may add an element with the id of one that it drops");
         plan.addAll(suffix);
         rewritePlan(plan, new PlanUsage(true, false, PlanNode.UNBOUNDED, resultKeys));
         return plan;
+    }
+
+    /** The executor identifies an element by its id, so it cannot distinguish a dropped element from its replacement. */
+    private static boolean addsSuppliedId(PlanNode node) {
+        return switch (node) {
+            case PlanNode.AddVertex add -> add.template().id() != null;
+            case PlanNode.AddEdge add -> add.template().id() != null;
+            case PlanNode.MergeVertex merge -> merge.onCreate().id() != null;
+            case PlanNode.MergeEdge merge -> merge.onCreate().id() != null;
+            default -> false;
+        };
     }
 
     /** Returns the steps that compute the value of the terminal method. A collection or a map is sent as its items. */
