@@ -1,11 +1,14 @@
 package io.stratagraph.front.fallback.structure;
 
+import io.stratagraph.model.value.CanonicalValues;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.apache.tinkerpop.gremlin.structure.Element;
 import org.apache.tinkerpop.gremlin.structure.Property;
 import org.apache.tinkerpop.gremlin.structure.util.ElementHelper;
@@ -14,6 +17,16 @@ import org.jspecify.annotations.Nullable;
 /** Operations on the plain property maps of edges and vertex properties. Such a map is never changed in place. */
 final class KeyValues {
     private KeyValues() {}
+
+    /**
+     * Returns {@code value}, or a deep copy if it is a collection or a map. Steps such as {@code sack(addAll)} and
+     * {@code aggregate()} modify those in place, so a traversal shares none with its transaction.
+     */
+    static Object copyValue(Object value) {
+        return value instanceof Collection || value instanceof Map
+                ? CanonicalValues.mapScalars(value, UnaryOperator.identity())
+                : value;
+    }
 
     /** Returns the properties among alternating keys and values. A null value is an absent property. */
     static Map<String, Object> collectProperties(@Nullable Object[] keyValues) {
@@ -25,7 +38,7 @@ final class KeyValues {
             if (keyValues[index] instanceof String key) {
                 Object value = keyValues[index + 1];
                 ElementHelper.validateProperty(key, value);
-                properties.compute(key, (_, _) -> value);
+                properties.compute(key, (_, _) -> value == null ? null : copyValue(value));
             }
         }
         return properties;
@@ -35,7 +48,7 @@ final class KeyValues {
     static Map<String, Object> withProperty(Map<String, Object> properties, String key, @Nullable Object value) {
         ElementHelper.validateProperty(key, value);
         Map<String, Object> copy = new LinkedHashMap<>(properties);
-        copy.compute(key, (_, _) -> value);
+        copy.compute(key, (_, _) -> value == null ? null : copyValue(value));
         return copy;
     }
 
@@ -46,7 +59,7 @@ final class KeyValues {
         List<Property<V>> selected = new ArrayList<>(keys.length == 0 ? properties.size() : keys.length);
         properties.forEach((key, value) -> {
             if (keys.length == 0 || Arrays.asList(keys).contains(key)) {
-                selected.add(new StoredProperty<>(owner, key, (V) value));
+                selected.add(new StoredProperty<>(owner, key, (V) copyValue(value)));
             }
         });
         return selected.iterator();

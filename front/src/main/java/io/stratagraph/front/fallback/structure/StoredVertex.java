@@ -262,7 +262,7 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
         // A derived id depends on the position, so one that follows others could repeat an id that was pinned.
         Object propertyId =
                 ElementHelper.getIdValue(keyValues).orElse(values.isEmpty() ? null : graph.generatePropertyId());
-        values = AppendedValues.appendValue(values, new PropertyValue(value, propertyId, metaProperties));
+        values = AppendedValues.appendValue(values, new PropertyValue(KeyValues.copyValue(value), propertyId, metaProperties));
         writeValues(key, values);
         if (setIndexes != null) {
             setIndexes.put(CanonicalValues.canonicalize(value), values.size() - 1);

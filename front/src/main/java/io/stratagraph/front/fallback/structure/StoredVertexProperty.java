@@ -43,7 +43,7 @@ final class StoredVertexProperty<V> implements VertexProperty<V> {
     @Override
     @SuppressWarnings("unchecked")
     public V value() {
-        return (V) original.value();
+        return (V) KeyValues.copyValue(original.value());
     }
 
     @Override
