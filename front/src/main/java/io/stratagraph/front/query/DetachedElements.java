@@ -31,10 +31,11 @@ public final class DetachedElements {
 
     private static void addProperties(
             DetachedVertex.Builder vertex, ElementId id, String key, List<PropertyValue> values) {
+        List<Object> propertyIds = VertexPropertyIds.listIds(id, key, values);
         for (int index = 0; index < values.size(); index++) {
             PropertyValue value = values.get(index);
             DetachedVertexProperty.Builder property = DetachedVertexProperty.build()
-                    .setId(VertexPropertyIds.getId(id, key, index, value))
+                    .setId(propertyIds.get(index))
                     .setLabel(key)
                     .setValue(value.value());
             value.metaProperties().forEach((name, meta) -> property.addProperty(new DetachedProperty<>(name, meta)));

@@ -4,6 +4,10 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.Slots;
 import io.stratagraph.model.graph.PropertyValue;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 
 /**
@@ -22,16 +26,45 @@ public final class VertexPropertyIds {
 
     private VertexPropertyIds() {}
 
+    /**
+     * Returns the ids of all {@code values} of {@code key}. A value that moved forward has stored the id of its former index,
+     * so one that is loaded at that index takes the id of an index beyond all values.
+     */
+    public static List<Object> listIds(ElementId vertex, String key, List<PropertyValue> values) {
+        if (values.size() == 1) {
+            return List.of(getId(vertex, key, 0, values.getFirst()));
+        }
+        List<Object> ids = new ArrayList<>(values.size());
+        Set<Object> usedIds = HashSet.newHashSet(values.size());
+        for (PropertyValue value : values) {
+            long index = ids.size();
+            Object id = getId(vertex, key, index, value);
+            while (!usedIds.add(id) && value.id() == null) {
+                index += INDEX_LIMIT;
+                id = getId(vertex, key, index, value);
+            }
+            ids.add(id);
+        }
+        return ids;
+    }
+
     /** Returns the id of {@code value}, which is at {@code index} among the values of {@code key}. */
-    public static Object getId(ElementId vertex, String key, int index, PropertyValue value) {
+    static Object getId(ElementId vertex, String key, long index, PropertyValue value) {
         Object storedId = value.id();
         if (storedId == null) {
-            return Slots.hash(computeHashBase(vertex, key) + index) >>> (Long.SIZE - ID_BITS);
+            long offset = precedesKey(vertex, key) ? -1 - index : index;
+            return Slots.hash(computeHashBase(vertex, key) + offset) >>> (Long.SIZE - ID_BITS);
         }
         if (storedId instanceof Long id && id >= 1L << ID_BITS && isWideDerivedId(id, computeHashBase(vertex, key))) {
             return id >>> (WIDE_ID_BITS - ID_BITS);
         }
         return storedId;
+    }
+
+    /** The hash base is symmetric in a string id and a key, and this holds for exactly one of their two arrangements. */
+    private static boolean precedesKey(ElementId vertex, String key) {
+        return vertex.toValue() instanceof String id
+                && (id.length() == key.length() ? id.compareTo(key) < 0 : id.length() < key.length());
     }
 
     private static long computeHashBase(ElementId vertex, String key) {

@@ -1,13 +1,12 @@
 package io.stratagraph.verification.gremlin;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.verification.cluster.TestCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.apache.tinkerpop.gremlin.driver.Client;
 import org.apache.tinkerpop.gremlin.driver.Cluster;
@@ -15,9 +14,12 @@ import org.apache.tinkerpop.gremlin.driver.Result;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Queries that TinkerPop's strategies or steps answer wrongly, and the pushdowns that must work without its strategies. */
 @Tag("cluster")
@@ -104,19 +106,49 @@ class QuerySemanticsTest {
             Map<String, Object> bindings = Map.of(
                     "account", client.submit("g.V('a2')").one().getVertex(),
                     "kept", client.submit("g.V('a1').outE('knows')").one().getEdge());
-            assertThat(runScript(client, source + "." + steps, bindings)).as(source).isEqualTo(expected);
+            assertThat(runScript(client, source + "." + steps, bindings))
+                    .as(source)
+                    .isEqualTo(expected);
         }
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"PartitionStrategy(partitionKey:'region',readPartitions:['eu'])", "SubgraphStrategy(vertices:has('region','eu'))"})
+    @ValueSource(
+            strings = {
+                "PartitionStrategy(partitionKey:'region',readPartitions:['eu'])",
+                "SubgraphStrategy(vertices:has('region','eu'))"
+            })
     void searchesOnlyTheVerticesThatAStrategyPasses(String strategy) {
         runScript(client, CREATE_GRAPH);
-        runScript(client, "g.inject('eu','us').as('r').addV('address').property('street','Main Street').property('region',select('r'))");
+        runScript(
+                client,
+                "g.inject('eu','us').as('r').addV('address').property('street','Main Street').property('region',select('r'))");
 
-        runScript(client, "g.withStrategies(%s).call('search',['label':'address','property':'street','words':'main']).drop()".formatted(strategy));
+        runScript(
+                client,
+                "g.withStrategies(%s).call('search',['label':'address','property':'street','words':'main']).drop()"
+                        .formatted(strategy));
 
-        assertThat(runScript(client, "g.V().hasLabel('address').values('region')")).isEqualTo("[us]");
+        assertThat(runScript(client, "g.V().hasLabel('address').values('region')"))
+                .isEqualTo("[us]");
+    }
+
+    @Test
+    void givesALoadedValueAnotherIdThanOneThatMoved(@TempDir Path directory) throws Exception {
+        runScript(client, CREATE_GRAPH);
+        for (String phones : List.of("111;222", "333")) {
+            Path file = Files.writeString(
+                    directory.resolve("vertices.csv"), "~id,~label,phone:String[]\na4,account," + phones + "\n");
+            cluster.runSuccessfully("load", file.toString());
+            runScript(client, "g.V('a4').properties('phone').hasValue('111').drop()");
+        }
+        Object propertyId = client.submit("g.V('a4').properties('phone').hasValue('222').id()")
+                .one()
+                .getObject();
+
+        runScript(client, "g.V('a4').properties().hasId(propertyId).drop()", Map.of("propertyId", propertyId));
+
+        assertThat(runScript(client, "g.V('a4').values('phone')")).isEqualTo("[333]");
     }
 
     private static String runScript(Client target, String script) {

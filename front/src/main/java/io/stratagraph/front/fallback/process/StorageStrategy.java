@@ -9,8 +9,11 @@ import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.TraversalStrategies;
 import org.apache.tinkerpop.gremlin.process.traversal.TraversalStrategy;
 import org.apache.tinkerpop.gremlin.process.traversal.step.GValueHolder;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.DropStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.HasStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.GraphStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.PropertiesStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.PropertyMapStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.VertexStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.HasContainer;
 import org.apache.tinkerpop.gremlin.process.traversal.strategy.AbstractTraversalStrategy;
@@ -55,6 +58,9 @@ public final class StorageStrategy extends AbstractTraversalStrategy<TraversalSt
             return;
         }
         TransactionGraph graph = (TransactionGraph) root.getGraph().orElseThrow();
+        if (TraversalHelper.anyStepRecursively(StorageStrategy::emitsProperties, root)) {
+            graph.trackPropertyUses();
+        }
         ValueSemantics.correctPredicates(root);
         TraversalHelper.applyTraversalRecursively(StorageStrategy::prepareSteps, root);
         TraversalHelper.applyTraversalRecursively(CountLimiter::limitFinalCount, root);
@@ -75,6 +81,14 @@ public final class StorageStrategy extends AbstractTraversalStrategy<TraversalSt
         ValueSemantics.correctSteps(root);
     }
 
+    private static boolean emitsProperties(Step<?, ?> step) {
+        return (step instanceof PropertiesStep<?> read
+                        && read.getReturnType().forProperties()
+                        && !(step.getNextStep() instanceof DropStep))
+                || (step instanceof PropertyMapStep<?, ?> map
+                        && map.getReturnType().forProperties());
+    }
+
     @SuppressWarnings("rawtypes")
     private static void prepareSteps(Traversal.Admin<?, ?> traversal) {
         for (Step step : List.copyOf(traversal.getSteps())) {
@@ -84,7 +98,10 @@ public final class StorageStrategy extends AbstractTraversalStrategy<TraversalSt
             if (step instanceof HasStep<?> has) {
                 for (HasContainer container : List.copyOf(has.getHasContainers())) {
                     has.removeHasContainer(container);
-                    has.addHasContainer(T.id.getAccessor().equals(container.getKey()) ? new StrictIdContainer(container.getPredicate()) : container);
+                    has.addHasContainer(
+                            T.id.getAccessor().equals(container.getKey())
+                                    ? new StrictIdContainer(container.getPredicate())
+                                    : container);
                 }
             }
         }

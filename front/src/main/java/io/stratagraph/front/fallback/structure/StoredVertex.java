@@ -1,6 +1,7 @@
 package io.stratagraph.front.fallback.structure;
 
 import io.stratagraph.front.query.TieBreaker;
+import io.stratagraph.front.query.VertexPropertyIds;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.AppendedValues;
 import io.stratagraph.model.graph.PropertyValue;
@@ -231,9 +232,29 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
     }
 
     private <V> void addProperties(List<VertexProperty<V>> target, @Nullable String key, List<PropertyValue> values) {
-        for (int index = 0; key != null && index < values.size(); index++) {
-            target.add(new StoredVertexProperty<>(this, key, index, values.get(index)));
+        if (key == null || values.isEmpty()) {
+            return;
         }
+        List<Object> propertyIds = VertexPropertyIds.listIds(id, key, values);
+        for (int index = 0; index < values.size(); index++) {
+            target.add(createProperty(key, index, values.get(index), propertyIds.get(index)));
+        }
+    }
+
+    private <V> VertexProperty<V> createProperty(String key, int index, PropertyValue value, Object propertyId) {
+        graph.recordPropertyUse(id, key);
+        return new StoredVertexProperty<>(this, key, index, value, propertyId);
+    }
+
+    private <V> VertexProperty<V> createProperty(String key, int index, List<PropertyValue> values) {
+        PropertyValue value = values.get(index);
+        // Only a derived id depends on the earlier values.
+        List<PropertyValue> relevantValues = value.id() == null ? values.subList(0, index + 1) : List.of(value);
+        return createProperty(
+                key,
+                index,
+                value,
+                VertexPropertyIds.listIds(id, key, relevantValues).getLast());
     }
 
     @Override
@@ -255,20 +276,21 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
                 cardinality == VertexProperty.Cardinality.set ? getSetIndexes(key, values) : null;
         Integer index = setIndexes == null ? null : setIndexes.get(CanonicalValues.canonicalize(value));
         if (index != null) {
-            VertexProperty<V> existing = new StoredVertexProperty<>(this, key, index, values.get(index));
+            VertexProperty<V> existing = createProperty(key, index, values);
             metaProperties.forEach(existing::property);
             return existing;
         }
-        // A derived id depends on the position, so one that follows others could repeat an id that was pinned.
-        Object propertyId =
-                ElementHelper.getIdValue(keyValues).orElse(values.isEmpty() ? null : graph.generatePropertyId());
-        values = AppendedValues.appendValue(values, new PropertyValue(KeyValues.copyValue(value), propertyId, metaProperties));
+        // A derived id depends on the index, so it could repeat the id of a value that has moved or is replaced.
+        Object propertyId = ElementHelper.getIdValue(keyValues)
+                .orElse(values.isEmpty() && !graph.isPropertyInUse(id, key) ? null : graph.generatePropertyId());
+        values = AppendedValues.appendValue(
+                values, new PropertyValue(KeyValues.copyValue(value), propertyId, metaProperties));
         writeValues(key, values);
         if (setIndexes != null) {
             setIndexes.put(CanonicalValues.canonicalize(value), values.size() - 1);
             Objects.requireNonNull(setIndexesByKey).put(key, setIndexes);
         }
-        return new StoredVertexProperty<>(this, key, values.size() - 1, values.getLast());
+        return createProperty(key, values.size() - 1, values);
     }
 
     private Map<Object, Integer> getSetIndexes(String key, List<PropertyValue> values) {

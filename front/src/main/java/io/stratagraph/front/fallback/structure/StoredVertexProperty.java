@@ -18,8 +18,10 @@ final class StoredVertexProperty<V> implements VertexProperty<V> {
     private final String key;
     private final int originalIndex;
     private final PropertyValue original;
+    private final Object id;
 
-    StoredVertexProperty(StoredVertex vertex, String key, int index, PropertyValue value) {
+    StoredVertexProperty(StoredVertex vertex, String key, int index, PropertyValue value, Object id) {
+        this.id = id;
         this.vertex = vertex;
         this.key = key;
         this.originalIndex = index;
@@ -28,11 +30,7 @@ final class StoredVertexProperty<V> implements VertexProperty<V> {
 
     @Override
     public Object id() {
-        return getId(originalIndex, original);
-    }
-
-    private Object getId(int index, PropertyValue value) {
-        return VertexPropertyIds.getId(vertex.getId(), key, index, value);
+        return id;
     }
 
     @Override
@@ -88,11 +86,12 @@ final class StoredVertexProperty<V> implements VertexProperty<V> {
         if (removedIndex < 0) {
             return;
         }
+        List<Object> ids = VertexPropertyIds.listIds(vertex.getId(), key, values);
         List<PropertyValue> remaining = new ArrayList<>(values.subList(0, removedIndex));
         for (int index = removedIndex + 1; index < values.size(); index++) {
             // These values move, so their derived ids are pinned.
             PropertyValue value = values.get(index);
-            remaining.add(new PropertyValue(value.value(), getId(index, value), value.metaProperties()));
+            remaining.add(new PropertyValue(value.value(), ids.get(index), value.metaProperties()));
         }
         vertex.writeValues(key, remaining);
     }
@@ -102,11 +101,10 @@ final class StoredVertexProperty<V> implements VertexProperty<V> {
         if (originalIndex < values.size() && values.get(originalIndex).equals(original)) {
             return originalIndex;
         }
-        Object id = id();
+        List<Object> ids = VertexPropertyIds.listIds(vertex.getId(), key, values);
         for (int index = 0; index < values.size(); index++) {
             PropertyValue candidate = values.get(index);
-            if (candidate.value().equals(original.value())
-                    && getId(index, candidate).equals(id)) {
+            if (candidate.value().equals(original.value()) && ids.get(index).equals(id)) {
                 return index;
             }
         }

@@ -11,11 +11,13 @@ import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.VertexQuery;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.apache.commons.configuration2.BaseConfiguration;
@@ -43,6 +45,9 @@ public final class TransactionGraph implements Graph {
     private final ElementCache elements;
     private final AdjacencyCache adjacency;
     private final ElementSearch search;
+
+    /** The vertex ids and keys of the properties that a traverser may hold; null until a traversal has a step that emits properties. */
+    private @Nullable Set<Map.Entry<ElementId, String>> usedProperties;
 
     /**
      * Creates a graph with empty caches.
@@ -174,6 +179,23 @@ public final class TransactionGraph implements Graph {
     private void changeVertex(Map<String, List<PropertyValue>> writtenProperties, Consumer<GraphTransaction> write) {
         search.handleVertexWrite(writtenProperties);
         bridge.enqueue(write);
+    }
+
+    /** Declares that traversers may hold vertex properties, from which a later value of the same key must differ by its id. */
+    public void trackPropertyUses() {
+        if (usedProperties == null && !bridge.isReadOnly()) {
+            usedProperties = new HashSet<>();
+        }
+    }
+
+    void recordPropertyUse(ElementId vertex, String key) {
+        if (usedProperties != null) {
+            usedProperties.add(Map.entry(vertex, key));
+        }
+    }
+
+    boolean isPropertyInUse(ElementId vertex, String key) {
+        return usedProperties != null && usedProperties.contains(Map.entry(vertex, key));
     }
 
     Object generatePropertyId() {
