@@ -64,8 +64,10 @@ class StoredDataTest {
     @MethodSource("listReleases")
     void opensDataDirectory(Path release) throws Exception {
         try (TestCluster cluster = StoredClusters.startCopy(release, directory)) {
-            String resend = "g.with('idempotencyKey', 'payment-1').addV('duplicate').id()";
-            assertThat(cluster.runSuccessfully("query", resend)).contains("edge-2");
+            assertIdempotencyKey(cluster, release);
+            if (Files.exists(release.resolve("marked.gremlin"))) {
+                waitUntilEmpty(cluster, "g.V('marked')");
+            }
             assertWholeGraph(cluster, release);
         }
     }
@@ -81,7 +83,26 @@ class StoredDataTest {
         }
     }
 
-    private static void assertWholeGraph(TestCluster cluster, Path release) throws IOException {
+    /** Release 0.1.0 stored no digest of the write, so its key matches any write. */
+    private static void assertIdempotencyKey(TestCluster cluster, Path release) throws IOException {
+        String resend = Files.readAllLines(release.resolve("logged.gremlin")).getLast();
+        assertThat(cluster.runSuccessfully("query", resend)).contains("edge-2");
+        TestCluster.CommandResult other =
+                cluster.runCommand("query", "g.with('idempotencyKey', 'payment-1').addV('duplicate').id()");
+        if (release.endsWith("0.1.0")) {
+            assertThat(other.output()).contains("edge-2");
+        } else {
+            assertThat(other.errorOutput()).startsWith("INVALID_REQUEST");
+        }
+    }
+
+    private static void waitUntilEmpty(TestCluster cluster, String query) throws InterruptedException {
+        while (!cluster.runSuccessfully("query", query + ".count()").strip().equals("0")) {
+            Thread.sleep(200);
+        }
+    }
+
+    private static void assertWholeGraph(TestCluster cluster, Path release) throws IOException, InterruptedException {
         GraphTraversalSource reference = createReference(release);
         Client client = cluster.openDriver(0).connect();
         CanonicalForm form = new CanonicalForm(true);
@@ -105,6 +126,13 @@ class StoredDataTest {
         SchemaSpec expected = SchemaFile.read(release.resolve("schema.yaml"));
         assertThat(actual.indexes()).containsExactlyInAnyOrderElementsOf(expected.indexes());
         assertThat(actual.edgeOrders()).isEqualTo(expected.edgeOrders());
+        assertThat(actual.expiryRules()).containsExactlyInAnyOrderElementsOf(expected.expiryRules());
+        if (!expected.expiryRules().isEmpty()) {
+            cluster.runSuccessfully("query", "g.addV('login').property(id, 'old').property('last_seen', 1700000000L)");
+            waitUntilEmpty(cluster, "g.V('old')");
+            assertThat(submitScript(client, "g.V().hasLabel('login').id()"))
+                    .containsExactlyInAnyOrder("login-1", "login-2");
+        }
 
         String addAccount = "g.addV('account').property('email', '%s@example.test')";
         assertThat(cluster.runCommand("query", addAccount.formatted("renamed")).errorOutput())
