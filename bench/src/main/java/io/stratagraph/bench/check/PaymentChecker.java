@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Checks the traversals over {@code paid} edges. */
 final class PaymentChecker {
@@ -114,8 +115,11 @@ final class PaymentChecker {
             }
         }
         optional.forEach(unmatched::remove);
-        // Expiry removes these in any order.
-        unmatched.removeIf(payment -> payment.createdAtMillis() < expiredBeforeMillis);
+        // Expiry removes payments in any order, so the result may have any that were generated, each once.
+        Set.copyOf(unmatched).stream()
+                .filter(payment ->
+                        payment.createdAtMillis() < expiredBeforeMillis && generated.hasPayment(sellerRank, payment))
+                .forEach(unmatched::remove);
         if (!unmatched.isEmpty()) {
             throw new WrongAnswerException(unmatched.getFirst() + " was never written, or is returned twice");
         }

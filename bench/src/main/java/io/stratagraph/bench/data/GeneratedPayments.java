@@ -73,6 +73,17 @@ public final class GeneratedPayments {
         return payments;
     }
 
+    /** Returns whether {@code payment} is one of those to the seller of {@code rank}. */
+    public boolean hasPayment(int rank, Payment payment) {
+        long first = getFirstNumber(rank);
+        long end = getFirstNumber(rank + 1);
+        if (first == end || payment.createdAtMillis() < FIRST_MILLIS) {
+            return false;
+        }
+        long number = first + (payment.createdAtMillis() - FIRST_MILLIS) / (SPAN_MILLIS / (end - first));
+        return number < end && createPayment(rank, number, first, end).equals(payment);
+    }
+
     /** Maps element {@code index} of {@code hash} to an amount. */
     public static long drawAmount(SeededHash hash, long index) {
         return MIN_AMOUNT + hash.getLong(index, MAX_AMOUNT - MIN_AMOUNT + 1);

@@ -1,10 +1,7 @@
 package io.stratagraph.bench.stress;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
@@ -37,8 +34,6 @@ public record StressGraph(int itemCount) {
     private static final int BODY_LENGTH = 40_000;
     private static final int MAX_TEXT_LENGTH = 1_000_000;
     private static final int MAX_KEY_COUNT = 50_000;
-    private static final int MAX_ATTEMPT_COUNT = 20;
-    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
     /** Creates the graph, unless an earlier run has completed it. */
     public void load(Client client) {
@@ -50,18 +45,8 @@ public record StressGraph(int itemCount) {
         }
     }
 
-    /** Resends {@code script}, which is idempotent, after a failure. */
     private static List<Result> runScript(Client client, String script, Map<String, Object> bindings) {
-        for (int attempt = 1; ; attempt++) {
-            try {
-                return client.submit(script, bindings).all().join();
-            } catch (CompletionException e) {
-                if (attempt == MAX_ATTEMPT_COUNT) {
-                    throw e;
-                }
-                LockSupport.parkNanos(RETRY_DELAY.toNanos());
-            }
-        }
+        return client.submit(script, bindings).all().join();
     }
 
     private void writeElements(BiConsumer<String, Map<String, Object>> writer) {

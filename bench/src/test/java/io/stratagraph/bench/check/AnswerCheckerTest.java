@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
+import org.apache.tinkerpop.gremlin.structure.Edge;
 import org.apache.tinkerpop.gremlin.structure.Vertex;
 import org.apache.tinkerpop.gremlin.tinkergraph.structure.TinkerGraph;
 import org.junit.jupiter.api.BeforeEach;
@@ -95,6 +96,29 @@ class AnswerCheckerTest {
 
         expiredBeforeMillis = 1_701_000_000_000L;
         assertThat(runFinalChecks()).containsExactly(Operation.NEWEST_PAYMENTS);
+    }
+
+    @Test
+    void detectsDuplicatesOfExpiredPayments() {
+        expiredBeforeMillis = 1_710_000_000_000L;
+        for (Edge payment : graph.traversal().E().hasLabel("paid").toList()) {
+            payment.outVertex()
+                    .addEdge(
+                            "paid",
+                            payment.inVertex(),
+                            "amount",
+                            payment.value("amount"),
+                            "created_at",
+                            payment.value("created_at"));
+        }
+        assertThat(runTraffic((request, _) -> executeRequest(request))).contains(Operation.NEWEST_PAYMENTS);
+    }
+
+    @Test
+    void detectsWrongAmountsOfExpiredPayments() {
+        expiredBeforeMillis = 1_710_000_000_000L;
+        graph.traversal().E().hasLabel("paid").property("amount", 1L).iterate();
+        assertThat(runTraffic((request, _) -> executeRequest(request))).containsExactly(Operation.NEWEST_PAYMENTS);
     }
 
     @Test

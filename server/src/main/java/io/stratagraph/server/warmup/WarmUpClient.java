@@ -39,6 +39,7 @@ final class WarmUpClient extends SimpleChannelInboundHandler<BinaryWebSocketFram
     private final GraphBinaryMessageSerializerV1 serializer = new GraphBinaryMessageSerializerV1();
     private final WarmUpRequests requests = new WarmUpRequests();
     private final AtomicLong successCount = new AtomicLong();
+    private final AtomicLong errorCount = new AtomicLong();
     private volatile @Nullable Throwable failure;
     private volatile boolean isThrottled;
     private boolean isFlushScheduled;
@@ -79,6 +80,11 @@ final class WarmUpClient extends SimpleChannelInboundHandler<BinaryWebSocketFram
         return successCount.get();
     }
 
+    /** Returns how many valid requests got an error. Thread-safe. */
+    long getErrorCount() {
+        return errorCount.get();
+    }
+
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) throws SerializationException {
         if (ClientHandshakeStateEvent.HANDSHAKE_COMPLETE.equals(event)) {
@@ -97,6 +103,8 @@ final class WarmUpClient extends SimpleChannelInboundHandler<BinaryWebSocketFram
             successCount.incrementAndGet();
         } else if (status.getMessage().startsWith(ErrorCode.INVALID_REQUEST.name())) {
             throw new IllegalStateException(status.getMessage());
+        } else {
+            errorCount.incrementAndGet();
         }
         openCount--;
         sendRequests(context);

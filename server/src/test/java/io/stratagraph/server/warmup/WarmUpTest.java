@@ -26,6 +26,7 @@ class WarmUpTest {
             while (client.getSuccessCount() < 1_000) {
                 Thread.sleep(50);
             }
+            assertThat(client.getErrorCount()).isZero();
         }
     }
 

@@ -3,6 +3,7 @@ package io.stratagraph.verification.gremlin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.cli.cluster.ClusterLayout;
+import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.server.local.ClusterFile;
 import io.stratagraph.verification.cluster.TestCluster;
 import java.net.ConnectException;
@@ -93,10 +94,11 @@ class FrontHealthTest {
 
     @Test
     void warmsUpAndStoresNothing() throws Exception {
+        http.query("g.inject(1..2000).unfold().addV('account').as('v').addE('paid').to('v').count()");
         Path directory = cluster.getCluster().getDirectory();
         cluster.close();
 
-        cluster = TestCluster.restartWithOption(directory, "--warm-up=3");
+        cluster = TestCluster.restartWithOption(directory, "--warm-up=6");
 
         for (String name : List.of("front1", "storage1")) {
             while (!Files.readString(directory.resolve("logs/" + name + ".log")).contains("Warmed up with")) {
@@ -109,7 +111,26 @@ class FrontHealthTest {
                     .doesNotContain("warm-up-storage");
             assertThat(directory.resolve(name).resolve("warm-up")).doesNotExist();
         }
-        assertThat(http.query("g.V().count()").toString()).isEqualTo("[0]");
+        assertThat(http.query(
+                        "g.V().union(count(), outE().count(), properties().count(), outE().properties().count())"))
+                .hasToString("[2000,2000,0,0]");
+    }
+
+    @Test
+    void takesNoClientsDuringItsWarmUpIfAnotherFrontServerIsReady() throws Exception {
+        Path directory = cluster.getCluster().getDirectory();
+        while (!cluster.runSuccessfully("cluster", "status").matches("(?s).*front1 +front +\\S+ +ready.*")) {
+            Thread.sleep(50);
+        }
+        ClusterFile.update(
+                directory, file -> file.withSettings(file.toSettings().mergeArguments(List.of("--warm-up=6"))));
+
+        cluster.getCluster().addNode(NodeRole.FRONT);
+
+        assertThat(directory.resolve("logs/front2.log"))
+                .content()
+                .contains("Warmed up with")
+                .doesNotContain("Taking clients");
     }
 
     @Test

@@ -109,6 +109,7 @@ class FrontMemoryTest {
             delimiter = '|',
             value = {
                 "path().sample(10).count() | [10]",
+                "simplePath().in().group().by(label).by(dedup().count()).select(values) | [[1]]",
                 "group().by(label).by(dedup().count()).select(values) | [[500]]"
             })
     void keepsLittleOfALargeInputOnTheFallback(String steps, String expected) throws Exception {
@@ -123,6 +124,18 @@ class FrontMemoryTest {
         String union = ".V('owner').union(%slabel()).count()".formatted("label(), ".repeat(4_999));
 
         assertThat(http.postScript(FALLBACK_SOURCE + union).body()).contains("INVALID_REQUEST:", "500 branches");
+    }
+
+    @Test
+    void completesOrRefusesEachOfManyUnionsAtTheBranchLimit() throws Exception {
+        String union = ".V('owner').union(%slabel()).count()".formatted("label(), ".repeat(498));
+        Callable<String> read = () -> http.postScript(FALLBACK_SOURCE + union, "Accept", HttpProbe.PLAIN_JSON)
+                .body();
+
+        assertThat(threads.invokeAll(Collections.nCopies(20, read)))
+                .map(Future::resultNow)
+                .allMatch(body -> body.contains("[499]") || body.contains("RETRYABLE:"))
+                .anyMatch(body -> body.contains("[499]"));
     }
 
     @Test

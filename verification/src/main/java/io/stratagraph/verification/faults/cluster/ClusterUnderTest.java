@@ -74,12 +74,6 @@ public final class ClusterUnderTest implements Deployment, AutoCloseable {
             network = new ProxyNetwork(firstPort, nodes.getLast().adminPort() - firstPort + 2 * SPARE_NODE_COUNT);
         }
         List<String> nodeOptions = new ArrayList<>(options.nodeOptions);
-        // A warm-up after each restart would leave time for few faults.
-        if (isNew
-                && options.oldLauncher == null
-                && nodeOptions.stream().noneMatch(option -> option.startsWith("--warm-up"))) {
-            nodeOptions.add(ClusterLayout.NO_WARM_UP_OPTION);
-        }
         if (isNew && options.usesTls) {
             nodeOptions.addAll(createTlsOptions(Path.of(options.directory.toAbsolutePath() + ".tls")));
         }

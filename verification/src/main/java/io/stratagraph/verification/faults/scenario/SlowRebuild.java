@@ -13,19 +13,17 @@ import io.stratagraph.verification.faults.cluster.ProxyNetwork;
 import io.stratagraph.verification.faults.cluster.SlowLink;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.time.Duration;
 import java.util.List;
 
 /** Rebuilds an empty storage node over a slow link. Each replica must need one snapshot, and no request may fail. */
 record SlowRebuild(ClusterUnderTest cluster, EventLog log, Clients clients) {
     private static final int LINK_MEGABITS_PER_SECOND = 50;
-    /** So slow that the transfers outlast the writes, and fast enough for the requests for timestamps. */
-    private static final int CONGESTED_MEGABITS_PER_SECOND = 8;
+    /** So slow that the transfers outlast the writes. */
+    private static final int CONGESTED_MEGABITS_PER_SECOND = 2;
 
     private static final int LOG_LIMIT_MULTIPLE = 3;
     private static final String TRANSFER_START = "Sending a snapshot";
     private static final String TRANSFER_END = "has installed the snapshot";
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
     private static final int TIMEOUT_SECONDS = 600;
     private static final long WRITE_STEP_BYTES = 32L << 20;
 
@@ -47,13 +45,8 @@ record SlowRebuild(ClusterUnderTest cluster, EventLog log, Clients clients) {
         Probe probe = clients.startProbe();
         try (probe) {
             cluster.launchNodes(List.of(name));
-            limitBandwidth(network, name, LINK_MEGABITS_PER_SECOND);
+            limitBandwidth(network, name, exceedsLogLimit ? CONGESTED_MEGABITS_PER_SECOND : LINK_MEGABITS_PER_SECOND);
             if (exceedsLogLimit) {
-                while (countLines(storage, TRANSFER_START) - earlierTransferCount < replicaCount
-                        && EventLog.getSecondsSince(startNanos) < TIMEOUT_SECONDS) {
-                    Thread.sleep(POLL_INTERVAL);
-                }
-                limitBandwidth(network, name, CONGESTED_MEGABITS_PER_SECOND);
                 writer.writeLargeValues(LOG_LIMIT_MULTIPLE * RaftOptions.DEFAULT.maxRetainedLogBytes());
                 log.addFigure(fault + ": seconds until the link is repaired", EventLog.getSecondsSince(startNanos));
                 log.checkFigure(
