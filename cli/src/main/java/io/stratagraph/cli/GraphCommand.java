@@ -15,31 +15,36 @@ import picocli.CommandLine.Mixin;
 /** The commands that audit claims and edge halves. */
 @Command(
         name = "graph",
-        description = "Check that unique claims and edge halves agree between partitions, and repair them.")
+        description = "Check that replicas, unique claims and edge halves agree, and repair the claims and halves.")
 final class GraphCommand {
     @Command(
             name = "verify",
             description =
-                    "Compare both halves of every edge, and every unique value and edge id with its claim. Exits with 1 on a difference.")
+                    "Compare the replicas of every partition, both halves of every edge, and every unique value and edge id with its claim. Exits with 1 on a difference.")
     int verifyGraph(@Mixin EndpointOptions endpoint, @Mixin OutputOptions output)
             throws IOException, InterruptedException {
         AuditReport report =
                 new VerificationClient(endpoint.discoverServers(output), output::printProgress).verifyGraph();
         output.printResult(report, formatReport(report, "Found %d differences; `graph repair` removes them."));
-        return report.countDifferences() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+        return report.hasDifferences() ? ExitCode.SOFTWARE : ExitCode.OK;
     }
 
     @Command(
             name = "repair",
             description =
-                    "Remove the differences that `graph verify` finds. An edge without a vertex is removed, and the second holder of a unique value loses it.")
-    void repairGraph(@Mixin EndpointOptions endpoint, @Mixin OutputOptions output) {
+                    "Remove the differences that `graph verify` finds. An edge without a vertex is removed, and the second holder of a unique value loses it. Exits with 1, and changes nothing, if replicas differ.")
+    int repairGraph(@Mixin EndpointOptions endpoint, @Mixin OutputOptions output) {
         AuditReport report = endpoint.createClient().callWithoutTimeout(AdminProtocol.REPAIR_GRAPH);
         output.printResult(report, formatReport(report, "Repaired %d differences; the front server's log names each."));
+        return report.hasDamagedReplicas() ? ExitCode.SOFTWARE : ExitCode.OK;
     }
 
     private static String formatReport(AuditReport report, String summaryFormat) {
-        List<String> lines = new ArrayList<>();
+        List<String> lines = new ArrayList<>(ReplicaReportFormat.formatLines(report.replicas()));
+        if (report.hasDamagedReplicas()) {
+            lines.add("Edge halves and claims are neither checked nor repaired while replicas differ.");
+            return String.join("\n", lines);
+        }
         lines.add("Checked %d edge halves and %d claims.".formatted(report.edgeHalfCount(), report.claimCount()));
         lines.add(
                 report.countDifferences() == 0

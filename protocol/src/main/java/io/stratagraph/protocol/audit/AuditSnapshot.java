@@ -55,9 +55,16 @@ final class AuditSnapshot {
 
     /** Keeps the snapshot at {@code timestamp}, which {@code view} has just returned, until {@code body} completes. */
     static <T> CompletableFuture<T> runWithSnapshot(
-            NodeRuntime runtime, ClusterView view, long timestamp, Function<AuditSnapshot, CompletableFuture<T>> body) {
+            NodeRuntime runtime,
+            ClusterView view,
+            long timestamp,
+            boolean includesFollowers,
+            Function<AuditSnapshot, CompletableFuture<T>> body) {
         ClusterMap map = view.getMap();
-        return PinnedSnapshot.pinAllPartitions(runtime, view, timestamp).thenCompose(pinned -> {
+        CompletableFuture<PinnedSnapshot> pins = includesFollowers
+                ? PinnedSnapshot.pinAllReplicas(runtime, view, timestamp)
+                : PinnedSnapshot.pinAllPartitions(runtime, view, timestamp);
+        return pins.thenCompose(pinned -> {
             Cancellable renewal = runtime.getLoop()
                     .scheduleRepeating(PinnedSnapshot.RENEWAL_PERIOD.toNanos(), () -> pinned.renewPins(runtime, view));
             return Futures.callSafely(() -> body.apply(new AuditSnapshot(runtime.getRpc(), view, map, pinned)))
@@ -78,19 +85,40 @@ final class AuditSnapshot {
 
     /** Runs {@code scans} on every partition. A scan reads its next page once the visit of the last has completed. */
     CompletableFuture<?> scanPartitions(List<Read> scans, BiFunction<Read, Records, CompletableFuture<Void>> visitor) {
+        return visitPartitions(
+                partition -> scanReplica(partition.id(), pinned.getPreferredHolder(partition.id()), scans, visitor));
+    }
+
+    /** Visits {@link #CONCURRENT_SCAN_COUNT} partitions at a time. */
+    CompletableFuture<?> visitPartitions(Function<PartitionPlacement, CompletableFuture<Void>> visitor) {
         List<CompletableFuture<Void>> queues =
                 new ArrayList<>(Collections.nCopies(CONCURRENT_SCAN_COUNT, CompletableFuture.completedFuture(null)));
         for (PartitionPlacement partition : map.partitions()) {
             int queue = partition.id() % CONCURRENT_SCAN_COUNT;
-            for (Read scan : scans) {
-                queues.set(queue, queues.get(queue).thenCompose(_ -> {
-                    CompletableFuture<Void> result = new CompletableFuture<>();
-                    visitPage(partition.id(), scan, null, page -> visitor.apply(scan, page), result);
-                    return result;
-                }));
-            }
+            queues.set(queue, queues.get(queue).thenCompose(_ -> visitor.apply(partition)));
         }
         return Futures.collectAll(queues);
+    }
+
+    boolean isPinned(int partition, String nodeName) {
+        return pinned.holders().get(partition).contains(nodeName);
+    }
+
+    /** Runs {@code scans} in turn on the replica of {@code partition} on {@code nodeName}. */
+    CompletableFuture<Void> scanReplica(
+            int partition,
+            String nodeName,
+            List<Read> scans,
+            BiFunction<Read, Records, CompletableFuture<Void>> visitor) {
+        CompletableFuture<Void> lastScan = CompletableFuture.completedFuture(null);
+        for (Read scan : scans) {
+            lastScan = lastScan.thenCompose(_ -> {
+                CompletableFuture<Void> result = new CompletableFuture<>();
+                visitPage(partition, nodeName, scan, null, page -> visitor.apply(scan, page), result);
+                return result;
+            });
+        }
+        return lastScan;
     }
 
     CompletableFuture<List<VertexRecord>> getVertices(Stream<ElementId> ids, List<String> propertyKeys) {
@@ -123,11 +151,12 @@ final class AuditSnapshot {
 
     private void visitPage(
             int partition,
+            String nodeName,
             Read scan,
             byte @Nullable [] cursor,
             Function<Records, CompletableFuture<Void>> visitor,
             CompletableFuture<Void> result) {
-        sendRead(partition, scan, cursor)
+        sendRead(partition, nodeName, scan, cursor)
                 .thenCompose(page -> visitor.apply(page).thenApply(_ -> page))
                 .whenComplete((page, error) -> {
                     if (error != null) {
@@ -135,7 +164,7 @@ final class AuditSnapshot {
                     } else if (page.cursor() == null) {
                         result.complete(null);
                     } else {
-                        visitPage(partition, scan, page.cursor(), visitor, result);
+                        visitPage(partition, nodeName, scan, page.cursor(), visitor, result);
                     }
                 });
     }
@@ -148,27 +177,34 @@ final class AuditSnapshot {
         Map<Integer, List<K>> batches = keys.collect(Collectors.groupingBy(
                 key -> map.getPartitionOfSlot(getSlot.applyAsInt(key)), TreeMap::new, Collectors.toList()));
         return Futures.collectAll(batches.entrySet().stream()
-                        .map(batch -> sendRead(batch.getKey(), createRead.apply(batch.getValue()), null))
+                        .map(batch -> sendRead(
+                                batch.getKey(),
+                                pinned.getPreferredHolder(batch.getKey()),
+                                createRead.apply(batch.getValue()),
+                                null))
                         .toList())
                 .thenApply(results ->
                         results.stream().map(getValues).flatMap(List::stream).toList());
     }
 
-    private CompletableFuture<Records> sendRead(int partition, Read read, byte @Nullable [] cursor) {
+    private CompletableFuture<Records> sendRead(int partition, String nodeName, Read read, byte @Nullable [] cursor) {
         return sendRequest(
-                        new GraphAuditMethods.Request(pinned.id(), partition, read, cursor), FIRST_READ_TIMEOUT_NANOS)
-                .exceptionallyCompose(error -> PinnedSnapshot.convertFailure(pinned.getLeaderName(partition), error));
+                        nodeName,
+                        new GraphAuditMethods.Request(pinned.id(), partition, read, cursor),
+                        FIRST_READ_TIMEOUT_NANOS)
+                .exceptionallyCompose(error -> PinnedSnapshot.convertFailure(nodeName, error));
     }
 
     /** A recovery serves no client until its audit ends, so only a node that responds to a probe gets a longer timeout. */
     @SuppressWarnings("NullAway") // null is the only value of Void.
-    private CompletableFuture<Records> sendRequest(GraphAuditMethods.Request request, long timeoutNanos) {
-        NodeAddress address = view.getRouter().getAddress(pinned.getLeaderName(request.partition()));
+    private CompletableFuture<Records> sendRequest(
+            String nodeName, GraphAuditMethods.Request request, long timeoutNanos) {
+        NodeAddress address = view.getRouter().getAddress(nodeName);
         return rpc.call(address, GraphAuditMethods.READ, request, timeoutNanos)
                 .exceptionallyCompose(error ->
                         ReplicaMonitor.isTimeout(Futures.unwrap(error)) && timeoutNanos < MAX_READ_TIMEOUT_NANOS
                                 ? rpc.call(address, MetadataProtocol.PROBE_NODE, null, PROBE_TIMEOUT_NANOS)
-                                        .thenCompose(_ -> sendRequest(request, 2 * timeoutNanos))
+                                        .thenCompose(_ -> sendRequest(nodeName, request, 2 * timeoutNanos))
                                 : CompletableFuture.failedFuture(error));
     }
 }

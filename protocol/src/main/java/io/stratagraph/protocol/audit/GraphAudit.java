@@ -18,11 +18,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One pass over the whole graph that checks the {@link EdgeInvariant} and then the {@link ClaimInvariant}.
+ * One pass over the whole graph that checks the {@link EdgeInvariant} and then the {@link ClaimInvariant}. An operator's
+ * audit begins with a {@link ReplicaComparison}, and ends there if replicas differ: a repair that followed a damaged replica would
+ * remove intact data.
  *
  * <p>It scans one pinned snapshot page by page and looks up the records' counterparts in the same snapshot, so its
  * memory does not grow with the graph. It then reads each batch of violations again at a new snapshot, and repairs them
@@ -40,6 +43,7 @@ public final class GraphAudit {
     private final NodeRuntime runtime;
     private final ClusterView view;
     private final boolean commitsRepairs;
+    private final boolean pinsFollowers;
     private final Supplier<CompletableFuture<Long>> timestampSource;
     private final Map<Difference.Kind, Long> differenceCounts = new EnumMap<>(Difference.Kind.class);
     private final List<Difference> examples = new ArrayList<>();
@@ -48,10 +52,12 @@ public final class GraphAudit {
             NodeRuntime runtime,
             ClusterView view,
             boolean commitsRepairs,
+            boolean pinsFollowers,
             Supplier<CompletableFuture<Long>> timestampSource) {
         this.runtime = runtime;
         this.view = view;
         this.commitsRepairs = commitsRepairs;
+        this.pinsFollowers = pinsFollowers;
         this.timestampSource = timestampSource;
         for (Difference.Kind kind : Difference.Kind.values()) {
             differenceCounts.put(kind, 0L);
@@ -60,12 +66,12 @@ public final class GraphAudit {
 
     /** Reports the differences and changes nothing. */
     public static CompletableFuture<AuditReport> verifyGraph(NodeRuntime runtime, ClusterView view) {
-        return new GraphAudit(runtime, view, false, view::getSnapshotTimestamp).checkInvariants((_, _) -> 0);
+        return new GraphAudit(runtime, view, false, true, view::getSnapshotTimestamp).checkReplicasAndInvariants();
     }
 
     /** Repairs and reports the differences. An edge with one half gets the other. */
     public static CompletableFuture<AuditReport> repairGraph(NodeRuntime runtime, ClusterView view) {
-        return new GraphAudit(runtime, view, true, view::getSnapshotTimestamp).checkInvariants((_, _) -> 0);
+        return new GraphAudit(runtime, view, true, true, view::getSnapshotTimestamp).checkReplicasAndInvariants();
     }
 
     /**
@@ -79,15 +85,37 @@ public final class GraphAudit {
             ClusterView view,
             Supplier<CompletableFuture<Long>> timestampSource,
             Comparator<Integer> partitionAgeOrder) {
-        return new GraphAudit(runtime, view, true, timestampSource).checkInvariants(partitionAgeOrder);
+        return new GraphAudit(runtime, view, true, false, timestampSource).checkInvariants(partitionAgeOrder, null);
+    }
+
+    private CompletableFuture<AuditReport> checkReplicasAndInvariants() {
+        return runWithNewSnapshot(snapshot -> ReplicaComparison.compareReplicas(snapshot)
+                        .thenCompose(replicas -> replicas.mismatches().isEmpty()
+                                ? CompletableFuture.completedFuture(replicas)
+                                : requireCurrentSchema(snapshot).thenApply(_ -> replicas)))
+                .thenCompose(replicas -> replicas.mismatches().isEmpty()
+                        ? checkInvariants((_, _) -> 0, replicas)
+                        : CompletableFuture.completedFuture(
+                                new AuditReport(0, 0, differenceCounts, examples, replicas)));
+    }
+
+    /** Each replica deletes the claims of a dropped index at its own time, also from earlier snapshots. */
+    private CompletableFuture<Void> requireCurrentSchema(AuditSnapshot snapshot) {
+        return timestampSource.get().thenAccept(_ -> {
+            if (view.getMap().schema().version() != snapshot.getMap().schema().version()) {
+                throw StratagraphException.retryable("The schema changed while the replicas were compared");
+            }
+        });
     }
 
     /** Edges come first, because their repair decides which of them hold an id. */
-    private CompletableFuture<AuditReport> checkInvariants(Comparator<Integer> partitionAgeOrder) {
+    private CompletableFuture<AuditReport> checkInvariants(
+            Comparator<Integer> partitionAgeOrder, @Nullable ReplicaReport replicas) {
         return new Pass<>(new EdgeInvariant(partitionAgeOrder))
                 .run()
                 .thenCompose(halfCount -> checkClaims()
-                        .thenApply(claimCount -> new AuditReport(halfCount, claimCount, differenceCounts, examples)));
+                        .thenApply(claimCount ->
+                                new AuditReport(halfCount, claimCount, differenceCounts, examples, replicas)));
     }
 
     /** A value that a second holder loses may have a claim in another index of its property, so the pass repeats. */
@@ -107,7 +135,7 @@ public final class GraphAudit {
     private <T> CompletableFuture<T> runWithNewSnapshot(Function<AuditSnapshot, CompletableFuture<T>> body) {
         return timestampSource
                 .get()
-                .thenCompose(timestamp -> AuditSnapshot.runWithSnapshot(runtime, view, timestamp, body));
+                .thenCompose(timestamp -> AuditSnapshot.runWithSnapshot(runtime, view, timestamp, pinsFollowers, body));
     }
 
     private CompletableFuture<Void> executePlan(AuditSnapshot snapshot, RepairPlan plan) {

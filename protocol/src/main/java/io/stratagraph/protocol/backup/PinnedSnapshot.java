@@ -13,6 +13,7 @@ import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.RpcException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +22,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * A snapshot of all partitions that storage nodes keep under {@code id}.
  *
- * @param holders by partition, the nodes that have its pin; the leader is first
+ * @param holders by partition, the nodes that have its pin; the leader is first if this node reaches it directly
  */
 public record PinnedSnapshot(long id, long timestamp, List<List<String>> holders) {
     public static final Duration RENEWAL_PERIOD = Duration.ofSeconds(30);
@@ -89,16 +90,18 @@ public record PinnedSnapshot(long id, long timestamp, List<List<String>> holders
                 .exceptionally(_ -> new PinResponse(false, null));
     }
 
+    /** {@code responses} begins with the leader's, which may have come through a relay. Reads take no relay. */
     private static List<String> listHolders(List<PinResponse> responses) {
+        List<PinResponse> directResponses = responses.subList(1, responses.size());
         return responses.stream()
                 .filter(PinResponse::isPinned)
+                .sorted(Comparator.comparing(response -> !directResponses.contains(response)))
                 .map(response -> Objects.requireNonNull(response.nodeName()))
                 .distinct()
                 .toList();
     }
 
-    /** Returns the node that led {@code partition} when it was pinned. */
-    public String getLeaderName(int partition) {
+    public String getPreferredHolder(int partition) {
         return holders.get(partition).getFirst();
     }
 

@@ -11,6 +11,7 @@ import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.raft.RaftOptions;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.RpcMethod;
@@ -78,7 +79,11 @@ final class StorageCluster {
     }
 
     void flushStore(SimulatedNode node) {
-        await(processes.get(node.getName()).runtime.openStore("state").flush());
+        await(getStore(node).flush());
+    }
+
+    KeyValueStore getStore(SimulatedNode node) {
+        return processes.get(node.getName()).runtime.openStore("state");
     }
 
     StorageClient addClient() {

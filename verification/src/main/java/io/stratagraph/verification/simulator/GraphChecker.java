@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** Checks with {@code graph verify} that all claims and edge halves agree (P5), and that the maintained counts are exact. */
+/** Checks with {@code graph verify} that all replicas, claims and edge halves agree (P5), and that the maintained counts are exact. */
 final class GraphChecker {
     private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(5);
 
@@ -27,8 +27,8 @@ final class GraphChecker {
         AuditReport report = cluster.getSimulation()
                 .await(new OperatorClient(cluster)
                         .callWithRetries(front -> GraphAudit.verifyGraph(front.runtime(), front.view())));
-        if (report.countDifferences() > 0) {
-            throw new Violation("P5: graph verify reports " + report.examples());
+        if (report.hasDifferences()) {
+            throw new Violation("P5: graph verify reports " + report);
         }
         cluster.waitUntilEmpty(
                 "the maintained and the scanned counts differ",

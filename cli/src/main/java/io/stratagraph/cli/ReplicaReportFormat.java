@@ -1,0 +1,61 @@
+package io.stratagraph.cli;
+
+import io.stratagraph.protocol.audit.ReplicaReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Describes a {@link ReplicaReport} and its remedy for the operator. */
+final class ReplicaReportFormat {
+    private ReplicaReportFormat() {}
+
+    /** {@code report} is null if the front server runs release 0.2.0. */
+    static List<String> formatLines(@Nullable ReplicaReport report) {
+        if (report == null) {
+            return List.of("The replicas were not compared: upgrade the front servers.");
+        }
+        List<String> lines = new ArrayList<>();
+        lines.add("Compared %d replicas.".formatted(report.comparedCount()));
+        if (!report.skippedNodes().isEmpty()) {
+            lines.add("Replicas on nodes=%s could not be read. Run the command again when those nodes are ready."
+                    .formatted(report.skippedNodes()));
+        }
+        for (ReplicaReport.Mismatch mismatch : report.mismatches()) {
+            lines.add(
+                    mismatch.intact().isEmpty()
+                            ? "Partition %d has no majority of equal replicas: %s."
+                                    .formatted(mismatch.partition(), formatDigests(mismatch.damaged()))
+                            : "Partition %d is damaged on %s, and intact on %s."
+                                    .formatted(
+                                            mismatch.partition(),
+                                            formatDigests(mismatch.damaged()),
+                                            formatDigests(mismatch.intact())));
+        }
+        if (!report.mismatches().isEmpty()) {
+            lines.add(formatRemedy(report.nodesToRefill()));
+        }
+        return lines;
+    }
+
+    private static String formatDigests(List<ReplicaReport.Digest> digests) {
+        return digests.stream()
+                .map(digest -> "%s (%d records)".formatted(digest.node(), digest.recordCount()))
+                .collect(Collectors.joining(", "));
+    }
+
+    /** Nodes that are refilled in turn can copy each other's damage. */
+    private static String formatRemedy(List<String> nodesToRefill) {
+        return switch (nodesToRefill.size()) {
+            case 0 ->
+                "Empty no data directory: a damaged node may have the only intact replica of a partition. Restore a backup into a new cluster.";
+            case 1 ->
+                "Restart node=%s with an empty data directory, and verify again when it is ready."
+                        .formatted(nodesToRefill.getFirst());
+            default ->
+                ("Stop all writes. Then stop all of nodes=%s, start them with empty data directories, run `cluster recover"
+                                + " --accept-data-loss`, and verify again when they are ready.")
+                        .formatted(nodesToRefill);
+        };
+    }
+}

@@ -1,0 +1,153 @@
+package io.stratagraph.protocol.audit;
+
+import io.stratagraph.model.Slots;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.protocol.audit.GraphAuditMethods.Claim;
+import io.stratagraph.protocol.audit.GraphAuditMethods.Read;
+import io.stratagraph.protocol.audit.GraphAuditMethods.Records;
+import io.stratagraph.protocol.audit.ReplicaReport.Digest;
+import io.stratagraph.protocol.audit.ReplicaReport.Mismatch;
+import io.stratagraph.protocol.cluster.PartitionPlacement;
+import io.stratagraph.runtime.Futures;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares the replicas of each partition at one snapshot, by the sum of their records' hashes. That sum does not depend on a
+ * replica's progress in moving edges to a new order or in deleting the claims of a dropped index.
+ */
+final class ReplicaComparison {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaComparison.class);
+    private static final List<Read> SCANS = List.of(
+            new GraphAuditMethods.ScanVertices(VertexQuery.WHOLE),
+            new GraphAuditMethods.ScanFingerprints(Direction.OUT),
+            new GraphAuditMethods.ScanFingerprints(Direction.IN),
+            new GraphAuditMethods.ScanClaims());
+
+    private final AuditSnapshot snapshot;
+    private final AuditedClaims auditedClaims;
+    private final Map<Integer, List<Digest>> digestsByPartition = new TreeMap<>();
+    private final SortedSet<String> skippedNodes = new TreeSet<>();
+
+    private ReplicaComparison(AuditSnapshot snapshot) {
+        this.snapshot = snapshot;
+        this.auditedClaims = new AuditedClaims(snapshot.getMap().schema().indexes().stream()
+                .filter(IndexDefinition::unique)
+                .toList());
+    }
+
+    static CompletableFuture<ReplicaReport> compareReplicas(AuditSnapshot snapshot) {
+        ReplicaComparison comparison = new ReplicaComparison(snapshot);
+        return snapshot.visitPartitions(comparison::digestPartition).thenApply(_ -> comparison.createReport());
+    }
+
+    /** Damage removes records, so the intact replicas are those with the most records, and among those the most numerous equal ones. */
+    static Optional<Mismatch> findMismatch(int partition, List<Digest> digests) {
+        if (haveSameContent(digests)) {
+            return Optional.empty();
+        }
+        Comparator<Digest> order = Comparator.comparingLong(Digest::recordCount)
+                .thenComparingLong(digest ->
+                        digests.stream().filter(digest::hasSameContent).count());
+        Digest best = digests.stream().max(order).orElseThrow();
+        List<Digest> candidates = digests.stream()
+                .filter(digest -> order.compare(digest, best) == 0)
+                .toList();
+        List<Digest> intact = haveSameContent(candidates) ? candidates : List.of();
+        return Optional.of(new Mismatch(
+                partition,
+                intact,
+                digests.stream().filter(digest -> !intact.contains(digest)).toList()));
+    }
+
+    private static boolean haveSameContent(List<Digest> digests) {
+        return digests.stream().allMatch(digest -> digest.hasSameContent(digests.getFirst()));
+    }
+
+    private ReplicaReport createReport() {
+        List<Mismatch> mismatches = new ArrayList<>();
+        digestsByPartition.forEach(
+                (partition, digests) -> findMismatch(partition, digests).ifPresent(mismatches::add));
+        List<String> damagedNodes = mismatches.stream()
+                .flatMap(mismatch -> mismatch.damaged().stream())
+                .map(Digest::node)
+                .distinct()
+                .sorted()
+                .toList();
+        boolean canRefill = digestsByPartition.values().stream()
+                .allMatch(digests -> digests.stream().anyMatch(digest -> !damagedNodes.contains(digest.node())));
+        return new ReplicaReport(
+                digestsByPartition.values().stream().mapToInt(List::size).sum(),
+                mismatches,
+                canRefill ? damagedNodes : List.of(),
+                List.copyOf(skippedNodes));
+    }
+
+    private CompletableFuture<Void> digestPartition(PartitionPlacement partition) {
+        return Futures.collectAll(partition.replicas().stream()
+                        .map(node -> digestReplica(partition.id(), node))
+                        .toList())
+                .thenAccept(digests -> digestsByPartition.put(
+                        partition.id(),
+                        digests.stream().flatMap(Optional::stream).toList()));
+    }
+
+    private CompletableFuture<Optional<Digest>> digestReplica(int partition, String node) {
+        if (!snapshot.isPinned(partition, node)) {
+            skippedNodes.add(node);
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        LongSummaryStatistics hashes = new LongSummaryStatistics();
+        return snapshot.scanReplica(partition, node, SCANS, (_, page) -> {
+                    addHashes(page, hashes);
+                    return CompletableFuture.completedFuture(null);
+                })
+                .thenApply(_ -> Optional.of(new Digest(node, hashes.getCount(), hashes.getSum())))
+                .exceptionally(error -> {
+                    LOG.warn(
+                            "Cannot compare the replica of partition={} on node={}: {}",
+                            partition,
+                            node,
+                            Futures.unwrap(error).getMessage());
+                    skippedNodes.add(node);
+                    return Optional.empty();
+                });
+    }
+
+    private void addHashes(Records page, LongSummaryStatistics hashes) {
+        LongStream.of(page.fingerprints()).forEach(hashes);
+        page.vertices().stream().mapToLong(ReplicaComparison::hashVertex).forEach(hashes);
+        page.claims().stream()
+                .filter(claim -> claim.key().isEdgeId()
+                        || auditedClaims.findIndex(claim.key()).isPresent())
+                .mapToLong(ReplicaComparison::hashClaim)
+                .forEach(hashes);
+    }
+
+    private static long hashVertex(VertexRecord vertex) {
+        return hashBytes(VertexRecord.CODEC.toBytes(
+                new VertexRecord(vertex.id(), vertex.label(), new TreeMap<>(vertex.properties()))));
+    }
+
+    private static long hashClaim(Claim claim) {
+        return Slots.hash(claim.key().getHash() + hashBytes(claim.value()));
+    }
+
+    private static long hashBytes(byte[] bytes) {
+        return Slots.hash(bytes, 0, bytes.length);
+    }
+}

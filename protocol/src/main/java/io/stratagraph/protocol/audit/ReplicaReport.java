@@ -1,0 +1,23 @@
+package io.stratagraph.protocol.audit;
+
+import java.util.List;
+
+/**
+ * The result of a {@link ReplicaComparison}.
+ *
+ * @param mismatches one for each partition whose replicas differ
+ * @param nodesToRefill the nodes with a damaged replica; empty if some partition has no intact replica on another node
+ * @param skippedNodes the nodes with a replica that could not be read
+ */
+public record ReplicaReport(
+        int comparedCount, List<Mismatch> mismatches, List<String> nodesToRefill, List<String> skippedNodes) {
+    /** Summarizes the vertices, edge halves and claims of one replica. */
+    public record Digest(String node, long recordCount, long checksum) {
+        boolean hasSameContent(Digest other) {
+            return recordCount == other.recordCount && checksum == other.checksum;
+        }
+    }
+
+    /** The replicas of one partition. {@code intact} is empty if the comparison cannot tell which are. */
+    public record Mismatch(int partition, List<Digest> intact, List<Digest> damaged) {}
+}

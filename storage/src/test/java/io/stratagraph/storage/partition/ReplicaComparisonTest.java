@@ -1,0 +1,149 @@
+package io.stratagraph.storage.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.codec.KeyPrefixes;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.schema.EdgeOrder;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.audit.AuditReport;
+import io.stratagraph.protocol.audit.GraphAudit;
+import io.stratagraph.protocol.audit.ReplicaReport;
+import io.stratagraph.runtime.KeyValueIterator;
+import io.stratagraph.runtime.WriteBatch;
+import io.stratagraph.simulation.SimulatedNode;
+import io.stratagraph.storage.partition.state.PartitionKeys;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Deletes keys from the state store of single replicas, and audits the result. */
+class ReplicaComparisonTest {
+    private static final byte GRAPH_SECTION = 4;
+    private static final byte VERTEX_SPACE = 1;
+    private static final int VERTEX_COUNT = 200;
+    private static final IndexDefinition INDEX =
+            new IndexDefinition(0, StorageClient.LABEL, StorageClient.KEY, IndexType.LONG, true, 0);
+
+    private final StorageCluster cluster = new StorageCluster(1);
+    private final StorageClient client = cluster.addClient();
+
+    @BeforeEach
+    void storeRing() {
+        client.setSchema(new Schema(1, 1, List.of(INDEX), List.of()));
+        List<Mutation> mutations = new ArrayList<>();
+        for (long number = 0; number < VERTEX_COUNT; number++) {
+            ElementId id = ElementId.of(number);
+            mutations.add(StorageClient.createVertex(id, number));
+            mutations.add(new Mutation.PutClaim(
+                    INDEX.deriveClaimKeys(List.of(PropertyValue.of(number))).getFirst(),
+                    ElementId.CODEC.toBytes(id),
+                    0));
+        }
+        for (long number = 0; number < VERTEX_COUNT; number++) {
+            ElementId id = ElementId.of(number);
+            EdgeRecord edge = new EdgeRecord(
+                    new EdgeKey(id, "paid", ElementId.of((number + 1) % VERTEX_COUNT), id, false),
+                    Map.of("amount", number, "note", "a"));
+            mutations.add(new Mutation.AddEdge(Direction.OUT, edge));
+            mutations.add(new Mutation.AddEdge(Direction.IN, edge));
+        }
+        client.commit(mutations.toArray(Mutation[]::new));
+        cluster.runForMillis(5_000);
+    }
+
+    /** The spaces are those of vertices, outgoing halves, incoming halves and claims. */
+    @ParameterizedTest
+    @CsvSource({"1, true", "1, false", "2, true", "3, false", "5, true"})
+    void namesTheReplicaThatLacksARecordAndRepairsNothing(byte space, boolean isLeader) {
+        SimulatedNode leader = cluster.getLeader(0);
+        SimulatedNode node = isLeader ? leader : cluster.getOtherNodes(leader).getFirst();
+        deleteFirstKey(node, 0, space);
+
+        AuditReport repair = cluster.await(client.submit(() -> GraphAudit.repairGraph(client.runtime, client.view)));
+
+        assertThat(repair.hasDamagedReplicas()).isTrue();
+        ReplicaReport replicas = verifyGraph().replicas();
+        assertThat(replicas.mismatches())
+                .extracting(ReplicaReport.Mismatch::partition)
+                .containsExactly(0);
+        assertThat(replicas.nodesToRefill()).containsExactly(node.getName());
+
+        node.kill();
+        node.wipeDisk();
+        cluster.start(node);
+        cluster.waitUntilReady();
+        AuditReport refilled = verifyGraph();
+        assertThat(refilled.hasDifferences()).isFalse();
+        assertThat(refilled.edgeHalfCount()).isEqualTo(2 * VERTEX_COUNT);
+    }
+
+    @Test
+    void trustsTheOneReplicaThatHasWhatTheMajorityLacks() {
+        deleteFirstKey(cluster.nodes.get(0), 0, VERTEX_SPACE);
+        deleteFirstKey(cluster.nodes.get(2), 0, VERTEX_SPACE);
+
+        assertThat(verifyGraph().replicas().nodesToRefill()).containsExactly("storage1", "storage3");
+    }
+
+    @Test
+    void namesNoNodeToRefillIfAllAreDamaged() {
+        deleteFirstKey(cluster.nodes.get(0), 0, VERTEX_SPACE);
+        deleteFirstKey(cluster.nodes.get(1), 0, VERTEX_SPACE);
+        deleteFirstKey(cluster.nodes.get(2), 1, VERTEX_SPACE);
+
+        ReplicaReport replicas = verifyGraph().replicas();
+
+        assertThat(replicas.mismatches()).hasSize(2);
+        assertThat(replicas.nodesToRefill()).isEmpty();
+    }
+
+    @Test
+    void findsNoDifferenceWhileReplicasMoveEdgesAndDeleteClaims() {
+        client.setSchema(new Schema(2, 1, List.of(), List.of(new EdgeOrder("paid", "amount"))));
+
+        for (int count = 0; count < 60; count++) {
+            assertThat(verifyGraph().hasDifferences()).isFalse();
+            cluster.runForMillis(50);
+        }
+    }
+
+    @Test
+    void readsOtherReplicasAndNamesANodeThatItCannotReach() {
+        SimulatedNode leader = cluster.getLeader(0);
+        cluster.simulation.getNetwork().block(client.node, leader);
+
+        AuditReport report = verifyGraph();
+
+        assertThat(report.replicas().skippedNodes()).containsExactly(leader.getName());
+        assertThat(report.hasDifferences()).isFalse();
+        assertThat(report.edgeHalfCount()).isEqualTo(2 * VERTEX_COUNT);
+    }
+
+    private AuditReport verifyGraph() {
+        return cluster.await(client.submit(() -> GraphAudit.verifyGraph(client.runtime, client.view)));
+    }
+
+    private void deleteFirstKey(SimulatedNode node, int partition, byte space) {
+        byte[] partitionPrefix = new PartitionKeys(partition).getPrefix();
+        byte[] prefix = Arrays.copyOf(partitionPrefix, partitionPrefix.length + 2);
+        prefix[prefix.length - 2] = GRAPH_SECTION;
+        prefix[prefix.length - 1] = space;
+        try (KeyValueIterator entries = cluster.getStore(node).scan(prefix, KeyPrefixes.getPrefixEnd(prefix))) {
+            assertThat(entries.next()).isTrue();
+            cluster.getStore(node).write(new WriteBatch().delete(entries.getKey()));
+        }
+    }
+}
