@@ -14,8 +14,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,9 @@ final class ClaimSet {
         final List<T> releasingOwners = new ArrayList<>(0);
         final List<T> newOwners = new ArrayList<>(1);
 
+        /** They had the value before, and become owners beside any others. */
+        final List<T> sharingOwners = new ArrayList<>(0);
+
         @Nullable
         Supplier<StratagraphException> violation;
 
@@ -45,6 +50,11 @@ final class ClaimSet {
             List<T> owners = format.decode(storedValue);
             boolean wasShared = owners.size() > 1;
             owners.removeAll(releasingOwners);
+            for (T owner : sharingOwners) {
+                if (!owners.contains(owner)) {
+                    owners.add(owner);
+                }
+            }
             if (keepsDuplicates) {
                 owners.removeAll(newOwners);
             } else if (violation != null && (!owners.isEmpty() || newOwners.size() > 1)) {
@@ -77,12 +87,44 @@ final class ClaimSet {
             getChange(key, ClaimOwners.VERTICES).releasingOwners.add(vertex);
         }
         for (ClaimKey key : subtractKeys(newKeys, oldKeys)) {
-            Change<ElementId> change = getChange(key, ClaimOwners.VERTICES);
-            change.newOwners.add(vertex);
-            change.violation = () -> StratagraphException.constraintViolation(
-                    "Another vertex has the value that vertex=%s would have in unique index=%s"
-                            .formatted(vertex, index.getName()));
+            acquireValue(index, vertex, key);
         }
+    }
+
+    /**
+     * Claims those of {@code newValues} that are another spelling of one of {@code oldValues}. The building {@code index} claims
+     * stored values in the order of their spellings, so it may have passed the new one without having reached the old one.
+     *
+     * @param sharesClaims whether such a value may have other owners
+     */
+    void claimRespelledValues(
+            IndexDefinition index,
+            ElementId vertex,
+            List<PropertyValue> oldValues,
+            List<PropertyValue> newValues,
+            boolean sharesClaims) {
+        Set<Object> oldSpellings = oldValues.stream().map(PropertyValue::value).collect(Collectors.toSet());
+        Set<ClaimKey> oldKeys = new HashSet<>(index.deriveClaimKeys(oldValues));
+        for (PropertyValue property : newValues) {
+            ClaimKey key = oldSpellings.contains(property.value()) ? null : index.findClaimKey(property.value());
+            if (key == null || !oldKeys.remove(key)) {
+                continue;
+            }
+            if (sharesClaims) {
+                getChange(key, ClaimOwners.VERTICES).sharingOwners.add(vertex);
+            } else {
+                getChange(key, ClaimOwners.VERTICES).releasingOwners.add(vertex);
+                acquireValue(index, vertex, key);
+            }
+        }
+    }
+
+    private void acquireValue(IndexDefinition index, ElementId vertex, ClaimKey key) {
+        Change<ElementId> change = getChange(key, ClaimOwners.VERTICES);
+        change.newOwners.add(vertex);
+        change.violation = () -> StratagraphException.constraintViolation(
+                "Another vertex has the value that vertex=%s would have in unique index=%s"
+                        .formatted(vertex, index.getName()));
     }
 
     void releaseEdgeId(EdgeKey edge) {

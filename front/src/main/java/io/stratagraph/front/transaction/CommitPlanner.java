@@ -253,6 +253,10 @@ final class CommitPlanner {
     private void moveClaims(
             IndexDefinition index, ElementId vertex, List<PropertyValue> oldValues, List<PropertyValue> newValues) {
         claims.replaceValues(index, vertex, oldValues, newValues);
+        if (index.isBuilding()) {
+            claims.claimRespelledValues(
+                    index, vertex, oldValues, newValues, snapshot.getSchema().isRebuild(index));
+        }
         if (index.needsRebuild() && index.isReadyAt(snapshot.getTimestamp()) && !keepsDuplicates) {
             literalCheck = Objects.requireNonNullElseGet(literalCheck, LiteralUniqueCheck::new);
             literalCheck.replaceValues(index, vertex, oldValues, newValues);
