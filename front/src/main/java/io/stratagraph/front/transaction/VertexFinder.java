@@ -24,6 +24,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -122,13 +123,24 @@ final class VertexFinder {
     }
 
     CompletableFuture<Page<VertexRecord>> findVertices(VertexSearch search, int expectedCount) {
-        if (!search.parts.isEmpty()) {
-            return Futures.collectAll(IntStream.range(0, search.parts.size())
-                            .mapToObj(index -> findVertices(search.parts.get(index), expectedCount)
-                                    .thenApply(page -> page.mapPages(hits -> search.removeEarlierHits(index, hits))))
-                            .toList())
-                    .thenApply(Page::concatenate);
+        if (search.parts.isEmpty()) {
+            return findPart(search, search, expectedCount);
         }
+        // A write between two pages can change which parts find a vertex, so only its id identifies a repetition.
+        Set<ElementId> emittedIds = new HashSet<>();
+        return Futures.collectAll(IntStream.range(0, search.parts.size())
+                        .mapToObj(index -> findPart(search.parts.get(index), search, expectedCount)
+                                .thenApply(page -> page.mapPages(hits -> state == null
+                                        ? search.removeEarlierHits(index, hits)
+                                        : hits.stream()
+                                                .filter(hit -> emittedIds.add(hit.id()))
+                                                .toList())))
+                        .toList())
+                .thenApply(Page::concatenate);
+    }
+
+    /** Runs {@code search}, which has no parts, and is {@code union} or one of its parts. */
+    private CompletableFuture<Page<VertexRecord>> findPart(VertexSearch search, VertexSearch union, int expectedCount) {
         if (state == null) {
             return findStored(snapshot, search, search.query, expectedCount);
         }
@@ -144,7 +156,7 @@ final class VertexFinder {
                 .readVertices(List.copyOf(changedIds), query)
                 .thenCombine(
                         findStoredWhole(search, expectedCount),
-                        (changed, stored) -> stored.mapPages(hits -> applyWrites(writeState, hits, changedIds, search))
+                        (changed, stored) -> stored.mapPages(hits -> applyWrites(writeState, hits, changedIds, union))
                                 .mergeItems(
                                         removeNulls(changed).stream()
                                                 .filter(search::accepts)

@@ -78,6 +78,9 @@ public final class VertexSearch {
 
     /** Tests a whole vertex that already matches {@link #query}. */
     boolean accepts(VertexRecord vertex) {
+        if (!parts.isEmpty()) {
+            return parts.stream().anyMatch(part -> part.query.matches(vertex) && part.accepts(vertex));
+        }
         return (indexPlan == null || indexPlan.matches(vertex))
                 && (order == null || !vertex.getValues(order.key()).isEmpty());
     }
