@@ -40,13 +40,17 @@ public final class TransactionLimits {
         if (value instanceof Long || value instanceof Integer || value instanceof Double || value instanceof Boolean) {
             return Long.BYTES;
         }
-        int byteCount = value instanceof String text && text.length() <= MAX_NAME_LENGTH
+        return value instanceof String text && text.length() <= MAX_NAME_LENGTH
                 ? UnicodeText.requireWellFormed(text).length()
-                : ValueCodec.INSTANCE.toBytes(value).length;
-        if (byteCount > MAX_VALUE_BYTES) {
-            throw StratagraphException.invalidRequest("The value of key=%s has byteCount=%d, above maxValueBytes=%d"
-                    .formatted(key, byteCount, MAX_VALUE_BYTES));
+                : encodeValue(key, value).length;
+    }
+
+    private static byte[] encodeValue(String key, Object value) {
+        byte[] encoded = ValueCodec.tryEncodeValue(value, MAX_VALUE_BYTES);
+        if (encoded == null) {
+            throw StratagraphException.invalidRequest(
+                    "The value of key=%s has a size above maxValueBytes=%d".formatted(key, MAX_VALUE_BYTES));
         }
-        return byteCount;
+        return encoded;
     }
 }

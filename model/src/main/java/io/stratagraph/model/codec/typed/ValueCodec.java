@@ -16,16 +16,19 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Date;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a property value as a tag byte and a payload. A value keeps its Java type, except that every list, set and map
- * decodes to the insertion-ordered JDK class. Collections may contain null; a value itself is never null.
+ * decodes to the insertion-ordered JDK class. A {@link BulkSet} has repetitions, and so decodes to a list.
+ * Collections may contain null; a value itself is never null.
  */
 public final class ValueCodec implements Codec<Object> {
     public static final ValueCodec INSTANCE = new ValueCodec();
@@ -58,7 +61,14 @@ public final class ValueCodec implements Codec<Object> {
     /** Throws {@code INVALID_REQUEST} for a value that cannot be stored. */
     @Override
     public void encode(ByteWriter writer, Object value) {
-        writeValue(writer, value, 0);
+        writeValue(writer, value, 0, Integer.MAX_VALUE);
+    }
+
+    /** Like {@link #toBytes}, but returns null, without encoding the rest, once the result exceeds {@code maxByteCount}. */
+    public static byte @Nullable [] tryEncodeValue(Object value, int maxByteCount) {
+        ByteWriter writer = new ByteWriter();
+        writeValue(writer, value, 0, maxByteCount);
+        return writer.getSize() > maxByteCount ? null : writer.toByteArray();
     }
 
     @Override
@@ -82,7 +92,7 @@ public final class ValueCodec implements Codec<Object> {
     }
 
     @SuppressWarnings("JavaUtilDate") // 3.7 drivers send Date and expect it back.
-    private static void writeValue(ByteWriter writer, @Nullable Object value, int depth) {
+    private static void writeValue(ByteWriter writer, @Nullable Object value, int depth, int maxSize) {
         if (depth > MAX_NESTING_DEPTH) {
             throw StratagraphException.invalidRequest("A value is nested deeper than maxDepth=" + MAX_NESTING_DEPTH);
         }
@@ -122,14 +132,19 @@ public final class ValueCodec implements Codec<Object> {
                 writeTag(writer, BINARY).writeBytes(bytes);
             }
             case Collection<?> elements -> {
-                writeTag(writer, elements instanceof Set ? SET : LIST).writeVarInt(elements.size());
-                elements.forEach(element -> writeValue(writer, element, depth + 1));
+                boolean isSet = elements instanceof Set && !(elements instanceof BulkSet);
+                writeTag(writer, isSet ? SET : LIST).writeVarInt(elements.size());
+                for (Iterator<?> rest = elements.iterator(); rest.hasNext() && writer.getSize() <= maxSize; ) {
+                    writeValue(writer, rest.next(), depth + 1, maxSize);
+                }
             }
             case Map<?, ?> map -> {
                 writeTag(writer, MAP).writeVarInt(map.size());
                 map.forEach((key, element) -> {
-                    writeValue(writer, key, depth + 1);
-                    writeValue(writer, element, depth + 1);
+                    if (writer.getSize() <= maxSize) {
+                        writeValue(writer, key, depth + 1, maxSize);
+                        writeValue(writer, element, depth + 1, maxSize);
+                    }
                 });
             }
             default ->
