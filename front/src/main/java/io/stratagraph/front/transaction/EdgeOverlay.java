@@ -1,8 +1,6 @@
 package io.stratagraph.front.transaction;
 
 import io.stratagraph.front.read.Page;
-import io.stratagraph.front.read.Scan;
-import io.stratagraph.front.read.Snapshot;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
@@ -21,13 +19,13 @@ import java.util.function.Predicate;
  * edge appears twice, and a traversal that adds edges to the list that it reads terminates.
  */
 final class EdgeOverlay {
-    private final Snapshot snapshot;
+
     private final SnapshotCache cache;
     private final WriteSet writes;
 
-    EdgeOverlay(Snapshot snapshot, WriteState state) {
+    EdgeOverlay(WriteState state) {
         this.cache = state.cache();
-        this.snapshot = snapshot;
+
         this.writes = state.writes();
     }
 
@@ -66,10 +64,10 @@ final class EdgeOverlay {
     }
 
     /** Scans the whole graph for the edges that {@code query} matches; its direction, order and limit are unused. */
-    CompletableFuture<Page<EdgeRecord>> scanEdges(AdjacencyQuery query) {
+    CompletableFuture<Page<EdgeRecord>> scanEdges(VertexFinder finder, AdjacencyQuery query) {
         int startSequence = writes.getEdgeChanges().size();
         List<EdgeRecord> ownEdges = selectCurrent(writes.getEdgeChanges(), query::matches);
-        return Scan.scanEdges(snapshot, query.labels(), query.filters())
+        return finder.scanStoredEdges(query.labels(), query.filters())
                 .thenApply(page -> page.mapPages(edges -> applyChanges(edges, startSequence, query::matches))
                         .mergeItems(ownEdges, null));
     }

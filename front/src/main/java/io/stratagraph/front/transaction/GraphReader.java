@@ -84,7 +84,7 @@ public final class GraphReader {
         if (state == null) {
             return snapshot.readEdges(ids, query);
         }
-        return new EdgeOverlay(snapshot, state).readEdges(ids, query).thenApply(pages -> {
+        return new EdgeOverlay(state).readEdges(ids, query).thenApply(pages -> {
             for (int index = 0; reads != null && index < pages.size(); index++) {
                 reads.addEdgesRead(ids.get(index), query, pages.get(index));
             }
@@ -172,8 +172,8 @@ public final class GraphReader {
         registerEdgeSearch(labels, filters);
         AdjacencyQuery query = new AdjacencyQuery(
                 Direction.OUT, labels, null, filters, null, AdjacencyQuery.NO_LIMIT, AdjacencyQuery.Output.EDGES, null);
-        return new EdgeOverlay(snapshot, state)
-                .scanEdges(query)
+        return new EdgeOverlay(state)
+                .scanEdges(finder, query)
                 .thenApply(page -> page.mapPages(edges -> {
                     if (reads != null) {
                         edges.forEach(

@@ -155,6 +155,9 @@ public final class GraphTransaction {
     /** Continues the transaction for another request of {@code g.tx()}. */
     public void setContext(RequestContext context) {
         snapshot.setContext(context);
+        if (state != null) {
+            state.reads().allowStaleReads();
+        }
     }
 
     WriteState getWriteState() {

@@ -39,6 +39,12 @@ final class ReadSet {
     /** What queries read under {@link Isolation#SNAPSHOT}, and a later write may still require to be validated. */
     private final Set<ReadCondition> snapshotReads = new LinkedHashSet<>();
 
+    /** The vertices of which a query has read all properties. */
+    private final Set<ElementId> whollyReadIds = new HashSet<>();
+
+    /** The keys of the current request's search hits that have changed since the snapshot. */
+    private final Map<ElementId, Set<String>> staleKeys = new HashMap<>();
+
     private Isolation isolation = Isolation.SERIALIZABLE;
 
     ReadSet(WriteSet writes) {
@@ -63,6 +69,12 @@ final class ReadSet {
 
     /** Adds something that a query read, as far as the isolation requires. */
     void addQueryRead(ReadCondition condition) {
+        if (!staleKeys.isEmpty() && readsStaleKey(condition)) {
+            throw SearchComparison.createChangedResultError();
+        }
+        if (condition instanceof ReadCondition.AllProperties read) {
+            whollyReadIds.add(read.vertex());
+        }
         if (isolation == Isolation.SERIALIZABLE || condition instanceof ReadCondition.Claim) {
             addCondition(condition);
         } else if (condition instanceof ReadCondition.Property
@@ -71,6 +83,27 @@ final class ReadSet {
             snapshotReads.add(condition);
             checkConditionCount();
         }
+    }
+
+    /** Fails as retryable if a query has read {@code key} of {@code vertex}, or when one does before {@link #allowStaleReads}. */
+    void forbidStaleRead(ElementId vertex, String key) {
+        ReadCondition read = new ReadCondition.Property(vertex, key);
+        if (distinctConditions.contains(read) || snapshotReads.contains(read) || whollyReadIds.contains(vertex)) {
+            throw SearchComparison.createChangedResultError();
+        }
+        staleKeys.computeIfAbsent(vertex, _ -> new HashSet<>()).add(key);
+    }
+
+    void allowStaleReads() {
+        staleKeys.clear();
+    }
+
+    private boolean readsStaleKey(ReadCondition condition) {
+        if (condition instanceof ReadCondition.Property(ElementId vertex, String key)) {
+            return staleKeys.getOrDefault(vertex, Set.of()).contains(key);
+        }
+        return condition instanceof ReadCondition.AllProperties(ElementId vertex, List<String> excludedKeys)
+                && !Set.copyOf(excludedKeys).containsAll(staleKeys.getOrDefault(vertex, Set.of()));
     }
 
     int getConditionCount() {

@@ -9,9 +9,9 @@ import io.stratagraph.front.search.SearchPlan;
 import io.stratagraph.front.search.SearchPlanner;
 import io.stratagraph.front.search.TermSearchPlanner;
 import io.stratagraph.model.ElementId;
-import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.ClaimOwners;
+import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.Disjunction;
 import io.stratagraph.model.query.Operator;
@@ -20,10 +20,8 @@ import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.runtime.Futures;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,6 +30,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -155,13 +154,21 @@ final class VertexFinder {
         return writeState
                 .readVertices(List.copyOf(changedIds), query)
                 .thenCombine(
-                        findStoredWhole(search, expectedCount),
+                        findStoredWhole(writeState, search, expectedCount),
                         (changed, stored) -> stored.mapPages(hits -> applyWrites(writeState, hits, changedIds, union))
                                 .mergeItems(
                                         removeNulls(changed).stream()
                                                 .filter(search::accepts)
                                                 .toList(),
                                         createComparator(search.order)));
+    }
+
+    /** Scans the snapshot for the edges that have one of {@code labels}, or any if that is empty, and match {@code filters}. */
+    CompletableFuture<Page<EdgeRecord>> scanStoredEdges(List<String> labels, List<PropertyFilter> filters) {
+        return isInteractive
+                ? SearchComparison.searchAndCompare(
+                        snapshot, source -> Scan.scanEdges(source, labels, filters), EdgeRecord::equals)
+                : Scan.scanEdges(snapshot, labels, filters);
     }
 
     /** Returns the vertices of the snapshot that have one of {@code values} in any spelling, from the postings. */
@@ -175,8 +182,9 @@ final class VertexFinder {
 
     private CompletableFuture<Page<VertexRecord>> findClaimOwners(
             WriteState writeState, VertexSearch search, List<ClaimKey> claims) {
-        CompletableFuture<?> checked =
-                isInteractive ? findStoredWhole(search, claims.size()) : CompletableFuture.completedFuture(null);
+        CompletableFuture<?> checked = isInteractive
+                ? findStoredWhole(writeState, search, claims.size())
+                : CompletableFuture.completedFuture(null);
         return checked.thenCompose(unchanged -> writeState.readClaims(claims))
                 .thenCompose(owners -> {
                     Set<ElementId> candidates = decodeOwners(owners);
@@ -187,17 +195,27 @@ final class VertexFinder {
                 .thenApply(records -> Page.ofLast(removeNulls(records)));
     }
 
-    private CompletableFuture<Page<VertexRecord>> findStoredWhole(VertexSearch search, int expectedCount) {
+    private CompletableFuture<Page<VertexRecord>> findStoredWhole(
+            WriteState writeState, VertexSearch search, int expectedCount) {
         VertexQuery query = search.query;
         VertexQuery wholeQuery = new VertexQuery(query.labels(), query.filters(), true, null);
-        CompletableFuture<Page<VertexRecord>> stored = findStored(snapshot, search, wholeQuery, expectedCount);
-        if (!isInteractive || (search.isScan() && query.filters().isEmpty())) {
-            return stored;
+        return isInteractive
+                ? SearchComparison.searchAndCompare(
+                        snapshot,
+                        source -> findStored(source, search, wholeQuery, expectedCount),
+                        (hit, latest) -> compareHit(writeState.reads(), hit, latest))
+                : findStored(snapshot, search, wholeQuery, expectedCount);
+    }
+
+    /** Returns whether both are one vertex. Later steps may filter or sort by any key, so they must not read one that differs. */
+    private static boolean compareHit(ReadSet reads, VertexRecord hit, VertexRecord latest) {
+        if (!hit.id().equals(latest.id()) || !hit.label().equals(latest.label())) {
+            return false;
         }
-        return snapshot.openLatest()
-                .thenCompose(latest -> findStored(latest, search, wholeQuery, expectedCount))
-                .thenCompose(latestPage -> stored.thenCompose(
-                        page -> compareResults(page, latestPage, new ArrayDeque<>(latestPage.items()))));
+        Stream.concat(hit.properties().keySet().stream(), latest.properties().keySet().stream())
+                .filter(key -> !hit.getValues(key).equals(latest.getValues(key)))
+                .forEach(key -> reads.forbidStaleRead(hit.id(), key));
+        return true;
     }
 
     private CompletableFuture<Page<VertexRecord>> findStored(
@@ -224,31 +242,6 @@ final class VertexFinder {
                 .thenApply(vertices -> vertices.isEmpty() || cursor.isExhausted()
                         ? Page.ofLast(vertices)
                         : new Page<>(vertices, () -> readIndexPage(cursor, Math.min(2 * pageSize, MAX_PAGE_SIZE))));
-    }
-
-    /** Returns {@code page} once {@code latest}, whose unread items are {@code buffered}, has the same vertices. */
-    private static CompletableFuture<Page<VertexRecord>> compareResults(
-            Page<VertexRecord> page, Page<VertexRecord> latest, Deque<VertexRecord> buffered) {
-        int requiredCount = page.items().size() + (page.hasNext() ? 0 : 1);
-        if (buffered.size() < requiredCount && latest.hasNext()) {
-            return latest.readNext().thenCompose(next -> {
-                buffered.addAll(next.items());
-                return compareResults(page, next, buffered);
-            });
-        }
-        boolean isEqual = true;
-        for (VertexRecord vertex : page.items()) {
-            isEqual &= !buffered.isEmpty() && buffered.removeFirst().id().equals(vertex.id());
-        }
-        if (!isEqual || (!page.hasNext() && !buffered.isEmpty())) {
-            return CompletableFuture.failedFuture(StratagraphException.retryable(
-                    "The result of a search has changed since the transaction began; run the transaction again"));
-        }
-        return CompletableFuture.completedFuture(new Page<>(
-                page.items(),
-                page.hasNext()
-                        ? () -> page.readNext().thenCompose(next -> compareResults(next, latest, buffered))
-                        : null));
     }
 
     private static List<VertexRecord> applyWrites(

@@ -49,6 +49,9 @@ class TransactionSessionTest {
     private static final Bytecode COMMIT = GraphOp.TX_COMMIT.getBytecode();
     private static final Bytecode ROLLBACK = GraphOp.TX_ROLLBACK.getBytecode();
 
+    /** {@code withSideEffect()} selects the fallback. */
+    private static final List<String> SOURCES = List.of("g.", "g.withSideEffect('unused', 0).");
+
     private static TestCluster cluster;
     private static GraphTraversalSource g;
     private static GraphTraversalSource observer;
@@ -228,6 +231,64 @@ class TransactionSessionTest {
         observer.addV("card").property("status", "flagged").iterate();
         assertRefused(596, () -> inside.V().has("card", "status", "flagged").toList());
         transaction.rollback();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "V().hasLabel('%s').has('note', containing('fraud'))",
+                "V().hasLabel('%s').or(has('note', 'fraud'), has('blocked', true))",
+                "V().hasLabel('%s').not(has('note', 'clean'))",
+                "V().hasLabel('%s').hasNot('cleared')",
+                "V().has('%s', 'kind', 1).order().by('note', desc).limit(1)",
+                "V().hasLabel('%s-new').has('note', containing('fraud'))",
+                "E().hasLabel('%s').has('note', 'fraud')",
+                "E().hasLabel('%s').has('note', containing('fraud'))"
+            })
+    void failsASearchWhoseLaterStepsTestAChangedElement(String search) throws Exception {
+        WebSocketProbe probe = openProbe(0, DOTNET);
+        for (String source : SOURCES) {
+            String label = UUID.randomUUID().toString();
+            Object id = observer.addV(label)
+                    .property("kind", 1)
+                    .property("note", "clean")
+                    .property("cleared", true)
+                    .as("v")
+                    .addE(label)
+                    .to("v")
+                    .property("note", "clean")
+                    .inV()
+                    .id()
+                    .next();
+            assertThat(probe.submit(label, "g.tx().begin(); g.V(0)")).isEqualTo(OK);
+            observer.V(id)
+                    .property("note", "fraud")
+                    .property("cleared", null)
+                    .outE()
+                    .property("note", "fraud")
+                    .addV(label + "-new")
+                    .property("note", "fraud")
+                    .iterate();
+
+            assertThat(probe.submit(label, source + search.formatted(label) + ".id()"))
+                    .as(source)
+                    .startsWith("RETRYABLE: The result of a search has changed");
+        }
+    }
+
+    @Test
+    void acceptsASearchWhoseHitsChangedOnlyInKeysThatItDoesNotRead() throws Exception {
+        WebSocketProbe probe = openProbe(0, DOTNET);
+        Object id = observer.addV(sessionId).property("note", "clean").id().next();
+        assertThat(probe.submit(sessionId, "g.tx().begin(); g.V(0)")).isEqualTo(OK);
+        observer.V(id).property("seen", true).iterate();
+
+        for (String source : SOURCES) {
+            String search = "V().hasLabel('%s').has('note', containing('ea')).id()".formatted(sessionId);
+            assertThat(probe.submit(sessionId, source + search)).isEqualTo(OK);
+        }
+        assertThat(probe.submit(sessionId, "g.V(%dL).values('seen').count()".formatted((Long) id)))
+                .isEqualTo(OK);
     }
 
     @Test
@@ -443,5 +504,28 @@ class TransactionSessionTest {
 
         assertThat(probe.submit(sessionId, COMMIT)).startsWith("RETRYABLE:");
         assertThat(readWrittenNumbers()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "inject(10, 10, 20).aggregate('x').cap('x').addV('%s').property('amounts', select('x'))",
+                "addV('%s').sideEffect(constant([10, 10, 20]).unfold().aggregate('x')).property('amounts', select('x'))",
+                "withSideEffect('x', [10, 10, 20]).addV('%s').property(single, 'amounts', select('x'))"
+                        + ".constant(30).aggregate('x')"
+            })
+    void storesASideEffectAsItWasWhenWritten(String steps) throws Exception {
+        assertThat(openProbe(0, DOTNET).submit(sessionId, "g." + steps.formatted(sessionId)))
+                .isEqualTo(OK);
+
+        assertThat(observer.V().hasLabel(sessionId).values("amounts").next()).isEqualTo(List.of(10, 10, 20));
+    }
+
+    @Test
+    void refusesASideEffectWhoseRepetitionsExceedTheValueLimit() throws Exception {
+        String script = "g.inject(1).repeat(union(identity(), identity()).barrier()).times(40)"
+                + ".aggregate('x').cap('x').addV().property('amounts', select('x')).id()";
+
+        assertThat(openProbe(0, DOTNET).submit(sessionId, script)).contains("maxValueBytes");
     }
 }

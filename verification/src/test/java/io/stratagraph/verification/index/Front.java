@@ -196,6 +196,11 @@ public final class Front {
         return startOperation(() -> transactions.runWrite(getLoop().getNanos() + timeout.toNanos(), body));
     }
 
+    /** Starts a transaction as {@code g.tx()} does. */
+    public GraphTransaction beginTransaction() {
+        return run(() -> transactions.begin(GraphTransaction.Mode.INTERACTIVE, getDeadlineNanos()));
+    }
+
     /** Returns the ids of the vertices whose value equals {@code value}. */
     List<Long> find(Object value) {
         return simulation.await(startFind(value));

@@ -1,0 +1,13 @@
+# A search in `g.tx()` silently returned stale vertices
+
+Found by an independent model that tested indexes.
+
+- **Symptom.** With `containing()`, `hasNot()`, an unindexed `or()` or a sort, a search returned the vertex that had matched at the snapshot
+  and missed the one that matched now, without the documented `RETRYABLE`. So did `g.E().has()`.
+- **Cause.** The search is repeated at the latest snapshot, but only the ids that pass storage's filters were compared. Scans without
+  such a filter and edge scans were not repeated at all.
+- **Fix.** Every search and scan is compared. Edges are compared whole. For a vertex, the keys that differ are recorded, and the request
+  fails when it reads one.
+- **Rejected.** Comparing whole vertices would fail each look-up of a busy vertex because of keys that the query never reads.
+- **Cost.** In `g.tx()`, a label scan or an edge scan reads twice, and fails once an element was added to its result.
+- **Test.** `TransactionSessionTest.failsASearchWhoseLaterStepsTestAChangedElement`.
