@@ -17,7 +17,6 @@ import io.stratagraph.front.server.access.Login;
 import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.server.wire.DriverProfile;
 import io.stratagraph.front.server.wire.GraphSonFormat;
-import io.stratagraph.front.server.wire.MalformedRequestException;
 import io.stratagraph.front.server.wire.PlanTextFormat;
 import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireRequest;
@@ -93,11 +92,13 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
         return null;
     }
 
-    private static WireRequest decodeMessage(WireFormat format, ByteBuf message) {
+    /** Returns the driver's message in {@code body}, without its MIME type. */
+    private static ByteBuf sliceMessage(ByteBuf body) {
+        ByteBuf message = body.slice();
         if (MessageHeader.isPresent(message)) {
             MessageHeader.readFormat(message);
         }
-        return format.decodeRequest(message);
+        return message;
     }
 
     /** One request and its response. */
@@ -276,7 +277,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
             checkNoKeyOutsideBody();
             WireFormat messageFormat = HttpRequestReader.findMessageFormat(request);
             if (messageFormat != null) {
-                return decodeMessage(messageFormat, request.content().slice());
+                return messageFormat.decodeRequest(sliceMessage(request.content()));
             }
             Map<?, ?> arguments = GraphSonFormat.decodeHttpArguments(request.content());
             return new WireRequest(
@@ -302,13 +303,9 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
         /** Returns the id in a driver's message, by which the driver matches an error to its request. */
         private @Nullable UUID findRequestId() {
             WireFormat format = HttpRequestReader.findMessageFormat(request);
-            ByteBuf body = request.content();
-            ByteBuf prefix = body.slice(0, Math.min(body.writerIndex(), MessageHeader.PREFIX_BYTES));
-            try {
-                return format == null ? null : decodeMessage(format, prefix).id();
-            } catch (MalformedRequestException e) {
-                return e.getRequestId();
-            }
+            return format == null
+                    ? null
+                    : format.decodeHeader(sliceMessage(request.content())).id();
         }
 
         private void sendFailure(ClientError error) {

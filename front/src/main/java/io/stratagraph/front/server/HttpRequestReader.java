@@ -26,6 +26,7 @@ import io.stratagraph.front.server.access.BrowserGuard;
 import io.stratagraph.front.server.access.Credentials;
 import io.stratagraph.front.server.access.Login;
 import io.stratagraph.front.server.wire.DriverProfile;
+import io.stratagraph.front.server.wire.RequestHeader;
 import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.runtime.work.MemoryPool;
 import java.util.ArrayDeque;
@@ -212,8 +213,8 @@ final class HttpRequestReader extends ChannelInboundHandlerAdapter {
                 bodyAccount.setByteCount(body.capacity());
             } else if (!isEmitted) {
                 body.writeBytes(
-                        content, Math.min(content.readableBytes(), MessageHeader.PREFIX_BYTES - body.readableBytes()));
-                if (body.readableBytes() == MessageHeader.PREFIX_BYTES) {
+                        content, Math.min(content.readableBytes(), RequestHeader.PREFIX_BYTES - body.readableBytes()));
+                if (body.readableBytes() == RequestHeader.PREFIX_BYTES) {
                     emitRequest();
                 }
             }
@@ -221,7 +222,7 @@ final class HttpRequestReader extends ChannelInboundHandlerAdapter {
 
         private void discardBody(ClientError error) {
             refusal = error;
-            body.capacity(MessageHeader.PREFIX_BYTES);
+            body.capacity(RequestHeader.PREFIX_BYTES);
             bodyAccount.setByteCount(0);
         }
 

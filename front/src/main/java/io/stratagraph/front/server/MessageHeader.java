@@ -10,8 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The prefix of a binary request message: one length byte, then a MIME type. */
 final class MessageHeader {
-    /** This much of a message includes its request id, and all of a SASL response. */
-    static final int PREFIX_BYTES = 4 << 10;
 
     private static final ByteBuf MIME_TYPE_START = encodeAscii("application/");
     private static final ByteBuf GRAPH_BINARY = encodeAscii(GraphBinaryFormat.STANDARD.getMimeType());

@@ -2,11 +2,9 @@ package io.stratagraph.front.server;
 
 import io.stratagraph.front.server.access.Credentials;
 import io.stratagraph.front.server.access.Login;
-import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.model.StratagraphException;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.tinkerpop.gremlin.util.Tokens;
 import org.apache.tinkerpop.gremlin.util.message.ResponseStatusCode;
 import org.jspecify.annotations.Nullable;
 
@@ -63,13 +61,13 @@ final class SaslGate {
         }
     }
 
-    void verifyResponse(WireRequest request, Responder responder) {
+    void verifyResponse(@Nullable String saslResponse, Responder responder) {
         if (heldRequests.isEmpty() || isVerifying) {
             responder.sendError(ClientError.UNAUTHENTICATED);
             return;
         }
         isVerifying = true;
-        Credentials credentials = Credentials.fromSaslPlain(request.arguments().get(Tokens.ARGS_SASL));
+        Credentials credentials = Credentials.fromSaslPlain(saslResponse);
         authenticator.authenticate(credentials).whenComplete((verdict, failure) -> {
             isVerifying = false;
             List<HeldRequest> released = List.copyOf(heldRequests);

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
+import io.stratagraph.front.server.wire.RequestHeader;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 
@@ -120,12 +121,12 @@ final class UnauthenticatedFrameLimiter extends ByteToMessageDecoder {
         if (isMessageTruncated) {
             isDiscardingMessage = (flags & FINAL_BIT) == 0;
             header.setByte(0, flags | FINAL_BIT);
-            if (length > MessageHeader.PREFIX_BYTES) {
-                passedRemainder = MessageHeader.PREFIX_BYTES;
+            if (length > RequestHeader.PREFIX_BYTES) {
+                passedRemainder = RequestHeader.PREFIX_BYTES;
                 discardedRemainder = length - passedRemainder;
                 header.writerIndex(1)
                         .writeByte(MASK_BIT | FrameBatcher.EXTENDED_LENGTH)
-                        .writeShort(MessageHeader.PREFIX_BYTES)
+                        .writeShort(RequestHeader.PREFIX_BYTES)
                         .writeInt(maskingKey);
             }
         }

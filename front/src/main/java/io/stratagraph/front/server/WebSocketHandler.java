@@ -25,6 +25,7 @@ import io.stratagraph.front.server.access.Login;
 import io.stratagraph.front.server.wire.DriverProfile;
 import io.stratagraph.front.server.wire.GraphSonFormat;
 import io.stratagraph.front.server.wire.MalformedRequestException;
+import io.stratagraph.front.server.wire.RequestHeader;
 import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.model.StratagraphException;
@@ -116,22 +117,14 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
         }
     }
 
-    /** Decodes only the start of {@code message}, which suffices to respond to it or to verify a password. */
+    /** Decodes only the header of {@code message}, which suffices to respond to it or to verify a password. */
     private void handleBeforeLogin(ChannelHandlerContext context, WireFormat format, ByteBuf message, boolean text) {
-        UUID requestId;
-        try {
-            WireRequest request = format.decodeRequest(message.slice(
-                    message.readerIndex(), Math.min(message.readableBytes(), MessageHeader.PREFIX_BYTES)));
-            requestId = request.id();
-            if (request.operation().equals(Tokens.OPS_AUTHENTICATION)) {
-                gate.verifyResponse(request, new FrameResponder(format, requestId, false, text));
-                return;
-            }
-        } catch (MalformedRequestException e) {
-            requestId = Objects.requireNonNullElse(e.getRequestId(), UNKNOWN_REQUEST_ID);
-        }
-        Responder responder = new FrameResponder(format, requestId, false, text);
-        if (gate.getLimiter().isMessageTruncated()) {
+        RequestHeader header = format.decodeHeader(message);
+        Responder responder =
+                new FrameResponder(format, Objects.requireNonNullElse(header.id(), UNKNOWN_REQUEST_ID), false, text);
+        if (header.operation().equals(Tokens.OPS_AUTHENTICATION)) {
+            gate.verifyResponse(header.saslResponse(), responder);
+        } else if (gate.getLimiter().isMessageTruncated()) {
             gate.holdRequest(responder, () -> responder.sendError(TRUNCATED));
         } else {
             ByteBuf copy = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(message));
@@ -147,7 +140,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
         }
         boolean oversized = message.readableBytes() > QueryLimits.MAX_REQUEST_BYTES;
         // Decoding a prefix of an oversized message fails, but finds the request id.
-        ByteBuf content = oversized ? message.readSlice(MessageHeader.PREFIX_BYTES) : message;
+        ByteBuf content = oversized ? message.readSlice(RequestHeader.PREFIX_BYTES) : message;
         connection
                 .getIntake()
                 .addMessage(

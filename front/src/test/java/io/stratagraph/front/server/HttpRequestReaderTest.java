@@ -10,6 +10,7 @@ import io.stratagraph.front.server.access.BrowserGuard;
 import io.stratagraph.front.server.access.PasswordHash;
 import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.server.access.UserFile;
+import io.stratagraph.front.server.wire.RequestHeader;
 import io.stratagraph.runtime.work.MemoryPool;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -92,7 +93,7 @@ class HttpRequestReaderTest {
                         .uri())
                 .isEqualTo("/next");
         assertThat(refused.bodyEnd()).isDone();
-        assertThat(refused.message().content().readableBytes()).isEqualTo(MessageHeader.PREFIX_BYTES);
+        assertThat(refused.message().content().readableBytes()).isEqualTo(RequestHeader.PREFIX_BYTES);
     }
 
     @ParameterizedTest

@@ -20,8 +20,9 @@ public record Credentials(String userName, String password) {
     }
 
     /** Parses a SASL PLAIN response (RFC 4616) in Base64; returns null if it is malformed. */
-    public static @Nullable Credentials fromSaslPlain(@Nullable Object response) {
-        String[] fields = response instanceof String text ? decodeBase64(text).split("\0", -1) : new String[0];
+    public static @Nullable Credentials fromSaslPlain(@Nullable String response) {
+        String[] fields =
+                response == null ? new String[0] : decodeBase64(response).split("\0", -1);
         return fields.length == 3 ? new Credentials(fields[1], fields[2]) : null;
     }
 

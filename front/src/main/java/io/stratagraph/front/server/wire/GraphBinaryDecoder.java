@@ -15,10 +15,12 @@ import java.math.BigInteger;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.Order;
@@ -28,6 +30,7 @@ import org.apache.tinkerpop.gremlin.structure.io.Buffer;
 import org.apache.tinkerpop.gremlin.structure.io.binary.DataType;
 import org.apache.tinkerpop.gremlin.structure.io.binary.GraphBinaryReader;
 import org.apache.tinkerpop.gremlin.structure.io.binary.TypeSerializerRegistry;
+import org.apache.tinkerpop.gremlin.util.Tokens;
 import org.apache.tinkerpop.gremlin.util.ser.NettyBufferFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,18 @@ import org.jspecify.annotations.Nullable;
  * TinkerPop's serializers, which call back into it for their parts.
  */
 final class GraphBinaryDecoder extends GraphBinaryReader {
+    static final Set<DataType> REQUEST_TYPES = EnumSet.complementOf(EnumSet.of(
+            DataType.GRAPH,
+            DataType.TREE,
+            DataType.BULKSET,
+            DataType.TRAVERSER,
+            DataType.METRICS,
+            DataType.TRAVERSALMETRICS));
+
+    /** The types of the arguments that a driver sends with a SASL response. */
+    static final Set<DataType> HEADER_TYPES =
+            EnumSet.of(DataType.STRING, DataType.INT, DataType.LONG, DataType.BOOLEAN, DataType.UUID, DataType.MAP);
+
     private static final NettyBufferFactory BUFFER_FACTORY = new NettyBufferFactory();
     private static final @Nullable DataType[] TYPES_BY_CODE = new DataType[256];
     private static final int MAX_INITIAL_CAPACITY = 64;
@@ -52,10 +67,12 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
     }
 
     private final ByteReader input;
+    private final Set<DataType> acceptedTypes;
     private int depth;
     private int valueCount;
 
-    GraphBinaryDecoder(ByteBuf message) {
+    GraphBinaryDecoder(ByteBuf message, Set<DataType> acceptedTypes) {
+        this.acceptedTypes = acceptedTypes;
         this.input = message.hasArray()
                 ? new ByteReader(
                         message.array(), message.arrayOffset() + message.readerIndex(), message.readableBytes())
@@ -66,18 +83,42 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
         int byteCount = input.getRemaining();
         UUID requestId = null;
         try {
-            int version = input.readByte();
-            if (version != 0x81) {
-                throw new IOException("GraphBinary version byte is " + version + ", expected 129");
-            }
-            requestId = new UUID(input.readLong(), input.readLong());
-            String operation = readString();
-            // The processor is implied by the operation and the session argument.
-            input.skip(readLength());
-            return new WireRequest(requestId, operation, readMap(), byteCount);
+            requestId = readRequestId();
+            return new WireRequest(requestId, readOperation(), readMap(), byteCount);
         } catch (IOException | RuntimeException e) {
             throw new MalformedRequestException(requestId, e);
         }
+    }
+
+    RequestHeader decodeHeader() {
+        UUID requestId = null;
+        String operation = "";
+        try {
+            requestId = readRequestId();
+            operation = readOperation();
+            if (operation.equals(Tokens.OPS_AUTHENTICATION)
+                    && readMap().get(Tokens.ARGS_SASL) instanceof String saslResponse) {
+                return new RequestHeader(requestId, operation, saslResponse);
+            }
+        } catch (IOException | RuntimeException _) {
+            // The header has the fields that precede the end of the input or the first error.
+        }
+        return new RequestHeader(requestId, operation, null);
+    }
+
+    private UUID readRequestId() throws IOException {
+        int version = input.readByte();
+        if (version != 0x81) {
+            throw new IOException("GraphBinary version byte is " + version + ", expected 129");
+        }
+        return new UUID(input.readLong(), input.readLong());
+    }
+
+    private String readOperation() throws IOException {
+        String operation = readString();
+        // The processor is implied by the operation and the session argument.
+        input.skip(readLength());
+        return operation;
     }
 
     @Override
@@ -108,6 +149,9 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
         }
         if ((input.readByte() & 1) != 0 || type == DataType.UNSPECIFIED_NULL) {
             return null;
+        }
+        if (!acceptedTypes.contains(type)) {
+            throw StratagraphException.invalidRequest("a value of type " + type + " is not supported in a request");
         }
         QueryLimits.checkValueCount(++valueCount);
         // The message and its arguments are two levels above the query.
@@ -140,8 +184,7 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
             case BIGINTEGER -> readBigInteger();
             case BIGDECIMAL -> readBigDecimal();
             case LAMBDA -> throw StratagraphException.invalidRequest("lambdas are not supported");
-            case GRAPH, TREE, BULKSET, TRAVERSER, METRICS, TRAVERSALMETRICS ->
-                throw StratagraphException.invalidRequest("a value of type " + type + " is not supported in a request");
+
             default -> WireDates.convertRequestValue(readWithSerializer(type));
         };
     }

@@ -29,7 +29,12 @@ public final class GraphBinaryFormat implements WireFormat {
 
     @Override
     public WireRequest decodeRequest(ByteBuf input) {
-        return new GraphBinaryDecoder(input).decodeRequest();
+        return new GraphBinaryDecoder(input, GraphBinaryDecoder.REQUEST_TYPES).decodeRequest();
+    }
+
+    @Override
+    public RequestHeader decodeHeader(ByteBuf input) {
+        return new GraphBinaryDecoder(RequestHeader.slicePrefix(input), GraphBinaryDecoder.HEADER_TYPES).decodeHeader();
     }
 
     @Override

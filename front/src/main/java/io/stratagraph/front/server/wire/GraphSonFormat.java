@@ -1,23 +1,18 @@
 package io.stratagraph.front.server.wire;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.stratagraph.front.query.QueryLimits;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.tinkerpop.gremlin.process.remote.traversal.DefaultRemoteTraverser;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
 import org.apache.tinkerpop.gremlin.structure.io.graphson.GraphSONMapper;
@@ -25,28 +20,17 @@ import org.apache.tinkerpop.gremlin.structure.io.graphson.GraphSONVersion;
 import org.apache.tinkerpop.gremlin.structure.io.graphson.GraphSONXModuleV3;
 import org.apache.tinkerpop.gremlin.structure.io.graphson.TypeInfo;
 import org.apache.tinkerpop.gremlin.tinkergraph.structure.TinkerIoRegistryV3;
-import org.apache.tinkerpop.gremlin.util.message.RequestMessage;
 import org.apache.tinkerpop.gremlin.util.message.ResponseMessage;
 import org.apache.tinkerpop.gremlin.util.ser.AbstractGraphSONMessageSerializerV2.GremlinServerModule;
-import org.apache.tinkerpop.shaded.jackson.core.JsonParser;
-import org.apache.tinkerpop.shaded.jackson.core.JsonToken;
 import org.apache.tinkerpop.shaded.jackson.databind.ObjectMapper;
-import org.jspecify.annotations.Nullable;
 
 /**
- * GraphSON 3, with type tags or as plain JSON. Uses TinkerPop's mappers directly, because its message serializers log
- * the content of a message that fails.
+ * GraphSON 3, with type tags or as plain JSON. Encodes with TinkerPop's mappers directly, because its message serializers
+ * log the content of a message that fails.
  */
 public final class GraphSonFormat implements WireFormat {
     static final String MIME_TYPE = "application/vnd.gremlin-v3.0+json";
     static final String UNTYPED_MIME_TYPE = MIME_TYPE + ";types=false";
-
-    /** One level of Gremlin nesting takes up to 4 levels of JSON. */
-    private static final int MAX_JSON_DEPTH = 4 * QueryLimits.MAX_NESTING_DEPTH + 8;
-
-    private static final Pattern REQUEST_ID =
-            Pattern.compile("\"requestId\".{0,60}?\"(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12})\"");
-    private static final int REQUEST_ID_SEARCH_BYTES = 512;
 
     public static final GraphSonFormat TYPED = new GraphSonFormat(MIME_TYPE, createMapper(TypeInfo.PARTIAL_TYPES));
     static final GraphSonFormat UNTYPED = new GraphSonFormat(
@@ -69,15 +53,11 @@ public final class GraphSonFormat implements WireFormat {
         return GraphSONMapper.build()
                 .version(GraphSONVersion.V3_0)
                 .typeInfo(typeInfo)
-                .maxNestingDepth(MAX_JSON_DEPTH)
-                .maxNumberLength(QueryLimits.MAX_NUMBER_DIGITS)
                 .addCustomModule(GraphSONXModuleV3.build())
                 .addCustomModule(new GremlinServerModule())
                 .addRegistry(TinkerIoRegistryV3.instance())
                 .create()
-                .createMapper()
-                .registerModule(new RestrictedGraphSonModule())
-                .registerModule(GraphSonModules.createRequestDateModule());
+                .createMapper();
     }
 
     @Override
@@ -87,42 +67,33 @@ public final class GraphSonFormat implements WireFormat {
 
     @Override
     public WireRequest decodeRequest(ByteBuf input) {
-        try (InputStream stream = openChecked(input)) {
-            RequestMessage message = mapper.readValue(stream, RequestMessage.class);
-            return new WireRequest(message.getRequestId(), message.getOp(), message.getArgs(), input.readableBytes());
+        try {
+            Map<?, ?> message = GraphSonDecoder.decodeObject(input);
+            Object id = message.get("requestId");
+            Object arguments = Objects.requireNonNullElse(message.get("args"), Map.of());
+            if (id == null
+                    || !(message.get("op") instanceof String operation)
+                    || !(arguments instanceof Map<?, ?> argumentMap)) {
+                throw new IOException("a message has the members requestId, op and args, which is an object");
+            }
+            return new WireRequest(UUID.fromString(id.toString()), operation, argumentMap, input.readableBytes());
         } catch (IOException | RuntimeException e) {
-            throw new MalformedRequestException(findRequestId(input), e);
+            throw new MalformedRequestException(decodeHeader(input).id(), e);
         }
+    }
+
+    @Override
+    public RequestHeader decodeHeader(ByteBuf input) {
+        return GraphSonDecoder.decodeHeader(RequestHeader.slicePrefix(input));
     }
 
     /** Decodes the body of an HTTP request: a JSON object whose values are plain JSON or typed GraphSON. */
     public static Map<?, ?> decodeHttpArguments(ByteBuf input) {
-        try (JsonParser parser = UNTYPED.mapper.createParser(openChecked(input))) {
-            return HttpArguments.decode(parser, TYPED.mapper);
+        try {
+            return GraphSonDecoder.decodeObject(input);
         } catch (IOException | RuntimeException e) {
             throw new MalformedRequestException(null, e);
         }
-    }
-
-    /** Opens {@code input} after counting its values, if it is long enough to have too many. */
-    private static InputStream openChecked(ByteBuf input) throws IOException {
-        if (input.readableBytes() > 2 * QueryLimits.MAX_VALUE_COUNT) {
-            try (JsonParser parser =
-                    UNTYPED.mapper.createParser((InputStream) new ByteBufInputStream(input.duplicate()))) {
-                int valueCount = 0;
-                for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
-                    valueCount += token.isScalarValue() || token.isStructStart() ? 1 : 0;
-                    QueryLimits.checkValueCount(valueCount);
-                }
-            }
-        }
-        return new ByteBufInputStream(input.duplicate());
-    }
-
-    private static @Nullable UUID findRequestId(ByteBuf input) {
-        int length = Math.min(input.readableBytes(), REQUEST_ID_SEARCH_BYTES);
-        Matcher matcher = REQUEST_ID.matcher(input.toString(input.readerIndex(), length, StandardCharsets.ISO_8859_1));
-        return matcher.find() ? UUID.fromString(matcher.group(1)) : null;
     }
 
     @Override

@@ -5,44 +5,20 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.sql.Timestamp;
 import java.time.OffsetDateTime;
-import java.time.temporal.Temporal;
 import java.util.Base64;
 import java.util.Date;
 import java.util.function.Function;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
 import org.apache.tinkerpop.shaded.jackson.core.JsonGenerator;
-import org.apache.tinkerpop.shaded.jackson.core.JsonParser;
-import org.apache.tinkerpop.shaded.jackson.databind.BeanDescription;
-import org.apache.tinkerpop.shaded.jackson.databind.DeserializationConfig;
-import org.apache.tinkerpop.shaded.jackson.databind.DeserializationContext;
-import org.apache.tinkerpop.shaded.jackson.databind.JsonDeserializer;
 import org.apache.tinkerpop.shaded.jackson.databind.JsonSerializer;
 import org.apache.tinkerpop.shaded.jackson.databind.SerializerProvider;
-import org.apache.tinkerpop.shaded.jackson.databind.deser.BeanDeserializerModifier;
-import org.apache.tinkerpop.shaded.jackson.databind.deser.std.DelegatingDeserializer;
 import org.apache.tinkerpop.shaded.jackson.databind.jsontype.TypeSerializer;
 import org.apache.tinkerpop.shaded.jackson.databind.module.SimpleModule;
-import org.jspecify.annotations.Nullable;
 
-/** Jackson modules that change how TinkerPop's GraphSON mapper reads and writes some types. */
+/** Jackson modules that change how TinkerPop's GraphSON mapper writes some types. */
 final class GraphSonModules {
     private GraphSonModules() {}
-
-    /** Applies {@link WireDates#convertRequestValue} to the dates of a request. */
-    static SimpleModule createRequestDateModule() {
-        return new SimpleModule("stratagraph-request-dates").setDeserializerModifier(new BeanDeserializerModifier() {
-            @Override
-            public JsonDeserializer<?> modifyDeserializer(
-                    DeserializationConfig config, BeanDescription description, JsonDeserializer<?> deserializer) {
-                Class<?> type = description.getBeanClass();
-                return type == Timestamp.class || Temporal.class.isAssignableFrom(type)
-                        ? new DateDeserializer(deserializer)
-                        : deserializer;
-            }
-        });
-    }
 
     /** Writes an {@link OffsetDateTime} as {@code g:Date}. */
     static SimpleModule createDateOnlyModule() {
@@ -129,22 +105,6 @@ final class GraphSonModules {
             } else {
                 generator.writeString(value.toString());
             }
-        }
-    }
-
-    private static final class DateDeserializer extends DelegatingDeserializer {
-        DateDeserializer(JsonDeserializer<?> delegate) {
-            super(delegate);
-        }
-
-        @Override
-        protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> delegate) {
-            return new DateDeserializer(delegate);
-        }
-
-        @Override
-        public @Nullable Object deserialize(JsonParser parser, DeserializationContext context) throws IOException {
-            return WireDates.convertRequestValue(super.deserialize(parser, context));
         }
     }
 }

@@ -33,6 +33,11 @@ public enum PlanTextFormat implements WireFormat {
     }
 
     @Override
+    public RequestHeader decodeHeader(ByteBuf input) {
+        throw new UnsupportedOperationException("No request is plain text");
+    }
+
+    @Override
     public void encodeResponse(WireResponse response, ByteBuf output) {
         for (Object report : Objects.requireNonNullElse(response.results(), List.of())) {
             output.writeCharSequence(title + "\n\n" + report + "\n", StandardCharsets.UTF_8);

@@ -17,6 +17,9 @@ public interface WireFormat {
      */
     WireRequest decodeRequest(ByteBuf input);
 
+    /** Reads at most {@link RequestHeader#PREFIX_BYTES} of {@code input}, and no part of a query. Accepts any input, and consumes nothing. */
+    RequestHeader decodeHeader(ByteBuf input);
+
     /** Returns null if only {@link #decodeRequest} can tell what {@code input} is. Consumes nothing. */
     default @Nullable RequestSummary summarizeRequest(ByteBuf input) {
         return null;

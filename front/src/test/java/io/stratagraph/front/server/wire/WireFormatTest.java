@@ -182,6 +182,35 @@ class WireFormatTest {
         assertThatThrownBy(() -> format.decodeGremlin(message)).hasMessageContaining("nesting");
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void decodesTheHeaderOfAnyPrefixWithoutTheQuery(Format format) throws IOException {
+        byte[] message = format.encodeRequest(G.inject(Runtime.class).asAdmin().getBytecode());
+
+        assertThat(format.getFormat().decodeHeader(Unpooled.wrappedBuffer(message)))
+                .isEqualTo(new RequestHeader(REQUEST_ID, "bytecode", null));
+        for (int length = 0; length < message.length; length++) {
+            assertThat(format.getFormat()
+                            .decodeHeader(Unpooled.wrappedBuffer(message, 0, length))
+                            .id())
+                    .isIn(null, REQUEST_ID);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void decodesASaslResponseWithTheHeader(Format format) throws IOException {
+        RequestMessage request = RequestMessage.build("authentication")
+                .addArg("aliases", Map.of("g", "g"))
+                .addArg("sasl", "AGEAYg==")
+                .create();
+        ByteBuf message =
+                format.createStockSerializer().serializeRequestAsBinary(request, UnpooledByteBufAllocator.DEFAULT);
+
+        assertThat(format.getFormat().decodeHeader(message.skipBytes(message.readByte())))
+                .isEqualTo(new RequestHeader(request.getRequestId(), "authentication", "AGEAYg=="));
+    }
+
     @Test
     void readsStrategiesInTheFormOfOlderDrivers() {
         String message = """
