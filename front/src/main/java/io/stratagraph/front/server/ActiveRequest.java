@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * because {@link #startCommit} precedes every commit and throws after a cancellation.
  */
 final class ActiveRequest {
+    private static final CompletableFuture<Void> OPEN_BARRIER = CompletableFuture.completedFuture(null);
+
     private final RequestContext context;
     private final MemoryPool pool;
     private final long startNanos;
@@ -40,6 +42,9 @@ final class ActiveRequest {
     ClientConnection connection;
 
     StatusEndpoints.@Nullable RunningQuery runningQuery;
+
+    /** Completes when an error may be sent. In a session, no front server can then commit the request's transaction. */
+    CompletableFuture<Void> errorBarrier = OPEN_BARRIER;
 
     ActiveRequest(MemoryPool pool, long startNanos, long timeoutMillis) {
         this.context = new RequestContext(

@@ -2,7 +2,6 @@ package io.stratagraph.front.server;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
@@ -14,7 +13,9 @@ import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.work.RequestContext;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     /** The session requests in progress and the open transactions. Sessions run on any lane. */
     private final AtomicInteger sessionUseCount = new AtomicInteger();
 
+    private final Set<Runnable> sessionListeners = ConcurrentHashMap.newKeySet();
     private final Runnable flushTask = this::flush;
     private boolean flushScheduled;
     private long lastFlushNanos;
@@ -82,6 +84,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
                         ClientError.of(MemoryCharges.createPressureError("the output that the client has not read"))));
         this.lastReadNanos = lane.loop().getNanos();
         this.lastFlushNanos = lastReadNanos - MIN_FLUSH_INTERVAL_NANOS;
+        channel.closeFuture().addListener(_ -> abortTransactions());
     }
 
     ServerLane getLane() {
@@ -137,15 +140,23 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         return sessionUseCount::decrementAndGet;
     }
 
-    /** Like {@link #keepOpen}, and runs {@code listener} on {@code loop} once the connection has closed. */
+    /** Like {@link #keepOpen}, and runs {@code listener} on {@code loop} when the connection closes or {@linkplain #abortTransactions aborts its transactions}. */
     Cancellable addCloseListener(EventLoop loop, Runnable listener) {
-        ChannelFutureListener forwarder = _ -> loop.execute(listener);
-        channel.closeFuture().addListener(forwarder);
+        Runnable forwarder = () -> loop.execute(listener);
+        sessionListeners.add(forwarder);
+        if (!isOpen()) {
+            forwarder.run();
+        }
         Cancellable use = keepOpen();
         return () -> {
-            channel.closeFuture().removeListener(forwarder);
+            sessionListeners.remove(forwarder);
             use.cancel();
         };
+    }
+
+    /** Ends every open transaction that has used this connection. */
+    void abortTransactions() {
+        sessionListeners.forEach(Runnable::run);
     }
 
     void write(Object message) {

@@ -57,6 +57,9 @@ record ClientError(
         if (!(cause instanceof StratagraphException error)) {
             return ofInternalError(cause);
         }
+        if (error instanceof AccessRevokedException) {
+            return forbidden(error.getDetail());
+        }
         if (error.getCause() instanceof Failure failStep) {
             return new ClientError(
                     error.getCode(),

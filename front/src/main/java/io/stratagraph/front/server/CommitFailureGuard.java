@@ -1,43 +1,45 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.front.server.wire.WireRequest;
-import java.util.Objects;
+import io.stratagraph.model.StratagraphException;
 import java.util.concurrent.TimeUnit;
-import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
-import org.apache.tinkerpop.gremlin.process.traversal.GraphOp;
-import org.apache.tinkerpop.gremlin.util.Tokens;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers that the last session request of a connection was a commit that failed. Confined to the connection's loop.
  *
  * <p>The Python driver's {@code tx.commit()} ignores the response to the commit, and any error response to the
- * {@code close} that it sends next. It raises an exception only if that response is unreadable or missing.
+ * {@code close} that it sends next. It raises an exception only if that response is unreadable or missing. After a read timeout, it takes the response to the commit for that one.
  */
 final class CommitFailureGuard {
     /** The driver must have stopped reading when the connection closes, or its next write fails. */
     private static final long CLOSE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private @Nullable Object sessionId;
+    private @Nullable SessionKey session;
     private @Nullable ClientError failure;
 
-    /** Records the response to {@code message}, which is a success if {@code error} is null. */
-    void recordResponse(WireRequest message, @Nullable ClientError error) {
-        Object messageSessionId = message.arguments().get(Tokens.ARGS_SESSION);
-        if (messageSessionId != null) {
-            boolean isCommit = message.arguments().get(Tokens.ARGS_GREMLIN) instanceof Bytecode bytecode
-                    && GraphOp.TX_COMMIT.equals(bytecode);
-            sessionId = messageSessionId;
-            failure = isCommit ? error : null;
-        }
+    /** Records a response in the session {@code key}. {@code commitError} is null unless the request was a commit that failed. */
+    void recordResponse(SessionKey key, @Nullable ClientError commitError) {
+        session = key;
+        failure = commitError;
     }
 
-    /** Returns the error of the commit that directly precedes {@code close}, if any, once. */
+    /** Returns the error of the commit that directly precedes the close of the session {@code key}, if any, once. */
     @Nullable
-    ClientError takeFailure(WireRequest close) {
-        ClientError error = Objects.equals(sessionId, close.arguments().get(Tokens.ARGS_SESSION)) ? failure : null;
-        recordResponse(close, null);
+    ClientError takeFailure(SessionKey key) {
+        ClientError error = key.equals(session) ? failure : null;
+        recordResponse(key, null);
         return error;
+    }
+
+    /**
+     * Returns the text that replaces the request id in the HTTP refusal of a close. The Python driver raises a {@code
+     * KeyError} that quotes an id that it does not know. The commit may have succeeded, so the text has no other error code.
+     */
+    static String describeRefusedClose(ClientError refusal) {
+        return StratagraphException.unknownOutcome(
+                        "the close of the session was refused with status=%d, so its commit is not confirmed"
+                                .formatted(refusal.httpStatus().code()))
+                .getMessage();
     }
 
     /**

@@ -29,7 +29,8 @@ final class ConnectionRefusalHandler extends SimpleChannelInboundHandler<Object>
         if (message instanceof HttpRequest) {
             ClientError error = ClientError.of(
                     StratagraphException.retryable("the server is at its limit of " + maxConnections + " connections"));
-            context.writeAndFlush(HttpResponses.createJsonError(error, UUID.randomUUID()))
+            context.writeAndFlush(HttpResponses.createJsonError(
+                            error, UUID.randomUUID().toString()))
                     .addListener(ChannelFutureListener.CLOSE);
         }
     }

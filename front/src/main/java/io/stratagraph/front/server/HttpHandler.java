@@ -12,12 +12,12 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import io.stratagraph.front.query.QueryLimits;
 import io.stratagraph.front.server.access.Login;
 import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.server.wire.DriverProfile;
 import io.stratagraph.front.server.wire.GraphSonFormat;
 import io.stratagraph.front.server.wire.PlanTextFormat;
+import io.stratagraph.front.server.wire.RequestHeader;
 import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.model.StratagraphException;
@@ -129,6 +129,8 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
             boolean gremlinPath = path.equals("/gremlin") || path.equals("/");
             PlanTextFormat planFormat = PLAN_FORMATS_BY_PATH.get(path);
             if (refusal != null) {
+                // The body is discarded, so the request may have belonged to any of them.
+                connection.abortTransactions();
                 sendFailure(refusal);
             } else if (gremlinPath && HttpRequestReader.isUpgrade(request)) {
                 SaslGate gate =
@@ -271,9 +273,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
 
         /** The body is a JSON object, or a request message as the Java driver's HTTP channelizer sends it. */
         private WireRequest decodeQuery() {
-            if (request.content().readableBytes() > QueryLimits.MAX_REQUEST_BYTES) {
-                throw QueryLimits.newLimitError("bytes", QueryLimits.MAX_REQUEST_BYTES);
-            }
+
             checkNoKeyOutsideBody();
             WireFormat messageFormat = HttpRequestReader.findMessageFormat(request);
             if (messageFormat != null) {
@@ -300,20 +300,43 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
             return new UUID(random.nextLong(), random.nextLong());
         }
 
-        /** Returns the id in a driver's message, by which the driver matches an error to its request. */
-        private @Nullable UUID findRequestId() {
-            WireFormat format = HttpRequestReader.findMessageFormat(request);
-            return format == null
-                    ? null
-                    : format.decodeHeader(sliceMessage(request.content())).id();
+        /** Returns the id in a driver's message, by which the driver matches {@code error} to its request. */
+        private String findRequestId(WireFormat format, ClientError error) {
+            RequestHeader header = format.decodeHeader(sliceMessage(request.content()));
+            return header.operation().equals(Tokens.OPS_CLOSE)
+                            && identifyDriver().mayIgnoreCommitResponse()
+                    ? CommitFailureGuard.describeRefusedClose(error)
+                    : Objects.requireNonNullElseGet(header.id(), this::generateRequestId)
+                            .toString();
+        }
+
+        private DriverProfile identifyDriver() {
+            return DriverProfile.fromUserAgent(request.headers().get(HttpHeaderNames.USER_AGENT, ""), false);
         }
 
         private void sendFailure(ClientError error) {
-            sendResponse(
-                    path.startsWith(ADMIN_PREFIX)
-                            ? HttpResponses.createTextError(error)
-                            : HttpResponses.createJsonError(
-                                    error, Objects.requireNonNullElseGet(findRequestId(), this::generateRequestId)));
+            if (path.startsWith(ADMIN_PREFIX)) {
+                sendResponse(HttpResponses.createTextError(error));
+                return;
+            }
+            WireFormat format = HttpRequestReader.findMessageFormat(request);
+            FullHttpResponse response = HttpResponses.createJsonError(
+                    error, format == null ? generateRequestId().toString() : findRequestId(format, error));
+            Login login = received.login();
+            if (login == null) {
+                sendResponse(response);
+            } else {
+                connection
+                        .getLane()
+                        .dispatcher()
+                        .refuseUndecoded(
+                                connection,
+                                login,
+                                format,
+                                sliceMessage(request.content()),
+                                error,
+                                _ -> sendResponse(response));
+            }
         }
 
         private void sendResponse(FullHttpResponse response) {
@@ -338,11 +361,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
 
         private final class HttpResponder extends Responder {
             HttpResponder(WireFormat format, UUID requestId, boolean asTraversers) {
-                super(
-                        format,
-                        DriverProfile.fromUserAgent(request.headers().get(HttpHeaderNames.USER_AGENT, ""), false),
-                        requestId,
-                        asTraversers);
+                super(format, identifyDriver(), requestId, asTraversers);
             }
 
             @Override
@@ -362,7 +381,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
 
             @Override
             void sendError(ClientError error) {
-                sendResponse(HttpResponses.createJsonError(error, getRequestId()));
+                sendResponse(HttpResponses.createJsonError(error, getRequestId().toString()));
             }
         }
     }

@@ -9,7 +9,6 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.nio.charset.StandardCharsets;
-import java.util.UUID;
 
 /** Builds complete HTTP responses. */
 final class HttpResponses {
@@ -32,14 +31,14 @@ final class HttpResponses {
         return response;
     }
 
-    static FullHttpResponse createJsonError(ClientError error, UUID requestId) {
+    static FullHttpResponse createJsonError(ClientError error, String requestId) {
         String body = JsonNodeFactory.instance
                 .objectNode()
                 .put("code", error.code().name())
                 .put("message", error.message())
                 // Tools for Amazon Neptune read this name.
                 .put("detailedMessage", error.message())
-                .put("requestId", requestId.toString())
+                .put("requestId", requestId)
                 .toString();
         return create(error.httpStatus(), "application/json", Unpooled.copiedBuffer(body, StandardCharsets.UTF_8));
     }

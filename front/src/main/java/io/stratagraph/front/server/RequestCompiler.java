@@ -76,6 +76,18 @@ final class RequestCompiler {
         return query;
     }
 
+    /** Returns whether the request begins a transaction if its session has none. Runs no stage. */
+    boolean opensTransaction() {
+        if (query != null) {
+            return Session.opensTransaction(query);
+        }
+        return switch (message.arguments().get(Tokens.ARGS_GREMLIN)) {
+            case Bytecode bytecode -> !bytecode.getStepInstructions().isEmpty();
+            case String script -> script.stripLeading().startsWith("g.tx().begin()");
+            case null, default -> false;
+        };
+    }
+
     RequestOptions getOptions() {
         if (options == null) {
             throwIfFailed();

@@ -11,6 +11,7 @@ import io.stratagraph.front.server.access.Login;
 import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.server.wire.DriverProfile;
 import io.stratagraph.front.server.wire.RequestSummary;
+import io.stratagraph.front.server.wire.SessionIdSearch;
 import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.front.transaction.TransactionManager;
@@ -24,11 +25,13 @@ import io.stratagraph.runtime.work.MemoryAccount;
 import io.stratagraph.runtime.work.MemoryPool;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.runtime.work.WorkClass;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.apache.tinkerpop.gremlin.process.traversal.GraphOp;
 import org.apache.tinkerpop.gremlin.util.Tokens;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +72,7 @@ public final class RequestDispatcher {
         this.metrics = new RequestMetrics(runtime.getMeterRegistry(), options.slowQueryThreshold());
         this.heavyQueries = new HeavyQueryScheduler(loop);
         this.executor = new QueryExecutor(transactions, metrics, heavyQueries);
-        this.sessions = new SessionTable(transactions, executor, memory);
+        this.sessions = new SessionTable(transactions, executor, memory, runtime::getEpochMillis);
         this.starvation = new StarvationDetector(loop.getNanos(), runtime.getLoop()::getCpuNanos);
         this.requests = new RequestTable(loop, memory, this::recordDelay);
     }
@@ -95,17 +98,52 @@ public final class RequestDispatcher {
         RequestDispatcher owner = connection.getSessionLane(key).dispatcher();
         boolean isRefusing = isRefusing(connection, responder);
         Cancellable use = connection.keepOpen();
+        boolean isCommit = message.isOperation(GraphOp.TX_COMMIT);
         Consumer<@Nullable ClientError> listener = error -> loop.execute(() -> {
-            connection.getCommitGuard().recordResponse(message, error);
+            connection.getCommitGuard().recordResponse(key, isCommit ? error : null);
             sendError(responder, error);
             use.cancel();
         });
+        if (key.sessionId().length() > SessionKey.MAX_ID_LENGTH) {
+            listener.accept(
+                    ClientError.of(QueryLimits.newLimitError("characters in a session id", SessionKey.MAX_ID_LENGTH)));
+            return;
+        }
         owner.loop.execute(() -> {
             if (isRefusing && !owner.sessions.hasTransaction(key)) {
-                listener.accept(STOPPING);
+                owner.refuseInSession(key, compiler, STOPPING, listener);
             } else {
                 owner.runRequest(connection, login, compiler, key, new ForwardingResponder(responder, loop), listener);
             }
+        });
+    }
+
+    private void refuseInSession(
+            SessionKey key, RequestCompiler compiler, ClientError error, Consumer<@Nullable ClientError> listener) {
+        sessions.recordRefusal(key, error.code(), compiler.opensTransaction()).thenRun(() -> listener.accept(error));
+    }
+
+    /** Ends the transaction of a {@code message} that was not decoded, if it names a session, and then passes {@code error} to {@code sender}. */
+    void refuseUndecoded(
+            ClientConnection connection,
+            Login login,
+            @Nullable WireFormat format,
+            ByteBuf message,
+            ClientError error,
+            Consumer<ClientError> sender) {
+        boolean isBytecode =
+                format != null && format.decodeHeader(message).operation().equals(Tokens.OPS_BYTECODE);
+        List<CompletableFuture<Void>> updates = new ArrayList<>();
+        for (String sessionId : SessionIdSearch.findSessionIds(message)) {
+            SessionKey key = new SessionKey(login.userName(), sessionId);
+            RequestDispatcher owner = connection.getSessionLane(key).dispatcher();
+            updates.add(Futures.callAcrossLoops(
+                    loop, owner.loop, () -> owner.sessions.recordRefusal(key, error.code(), isBytecode)));
+        }
+        Cancellable use = connection.keepOpen();
+        CompletableFuture.allOf(updates.toArray(CompletableFuture<?>[]::new)).thenRun(() -> {
+            sender.accept(error);
+            use.cancel();
         });
     }
 
@@ -206,7 +244,7 @@ public final class RequestDispatcher {
                 login,
                 compiler,
                 responder,
-                listener);
+                session == null ? listener::accept : error -> refuseInSession(session, compiler, error, listener));
         if (request == null) {
             return;
         }
@@ -225,7 +263,7 @@ public final class RequestDispatcher {
                 connection.changeRequestCount(-1);
             }
             ClientError error = failure == null ? null : ClientError.of(failure);
-            listener.accept(error);
+            state.errorBarrier.thenRun(() -> listener.accept(error));
             long endNanos = loop.getNanos();
             rpc.recordClientRequest(endNanos - state.getStartNanos());
             heavyQueries.recordRequest(request.context(), endNanos);
@@ -236,8 +274,13 @@ public final class RequestDispatcher {
                     error == null ? "OK" : error.code().name());
         });
         Futures.callSafely(() -> {
+                    // A session must also learn of a request that the reservation cancels. It runs none before a later
+                    // task of the loop.
+                    CompletableFuture<Void> submitted = session == null
+                            ? null
+                            : sessions.activateSession(session).submit(request, login, connection);
                     request.context().reserveMemory(MemoryCharges.computeRequestCharge(memory, message.byteCount()));
-                    return session == null ? executor.runAlone(request) : submitToSession(connection, session, request);
+                    return submitted == null ? executor.runAlone(request) : submitted;
                 })
                 .whenComplete((_, failure) -> state.finish(failure, loop.getNanos()));
     }
@@ -258,7 +301,7 @@ public final class RequestDispatcher {
             Login login,
             RequestCompiler compiler,
             Responder responder,
-            Consumer<@Nullable ClientError> listener) {
+            Consumer<ClientError> listener) {
         long startNanos = loop.getNanos();
         try {
             // Each check precedes the work that the next one needs, so that a refusal costs little.
@@ -298,8 +341,7 @@ public final class RequestDispatcher {
         return null;
     }
 
-    private boolean tryAdmit(
-            long nowNanos, int requestCount, Priority priority, Consumer<@Nullable ClientError> listener) {
+    private boolean tryAdmit(long nowNanos, int requestCount, Priority priority, Consumer<ClientError> listener) {
         if (admission.tryAdmit(nowNanos, requestCount, priority)) {
             return true;
         }
@@ -325,7 +367,7 @@ public final class RequestDispatcher {
         });
         closed.whenComplete((_, failure) -> {
             use.cancel();
-            ClientError commitError = connection.getCommitGuard().takeFailure(message);
+            ClientError commitError = connection.getCommitGuard().takeFailure(key);
             ClientError error = commitError == null && failure != null ? ClientError.of(failure) : commitError;
             if (!isGuarded || error == null) {
                 responder.send(responder.encodeResults(List.of(), true));
@@ -335,12 +377,5 @@ public final class RequestDispatcher {
                 connection.close();
             }
         });
-    }
-
-    private CompletableFuture<Void> submitToSession(ClientConnection connection, SessionKey key, QueryRequest request) {
-        if (key.sessionId().length() > SessionKey.MAX_ID_LENGTH) {
-            throw QueryLimits.newLimitError("characters in a session id", SessionKey.MAX_ID_LENGTH);
-        }
-        return sessions.activateSession(key).submit(request, connection);
     }
 }

@@ -1,6 +1,7 @@
 package io.stratagraph.front.server;
 
 import io.netty.buffer.ByteBuf;
+import io.stratagraph.front.query.QueryLimits;
 import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.work.MemoryAccount;
@@ -66,6 +67,9 @@ final class RequestIntake {
     }
 
     private RequestCompiler decodeMessage(Message message) {
+        if (message.content.readableBytes() > QueryLimits.MAX_REQUEST_BYTES) {
+            throw QueryLimits.newLimitError("bytes", QueryLimits.MAX_REQUEST_BYTES);
+        }
         return connection.getLane().dispatcher().createCompiler(message.decoder.get());
     }
 

@@ -2,6 +2,7 @@ package io.stratagraph.front.server;
 
 import io.stratagraph.front.query.Query;
 import io.stratagraph.front.query.TransactionControl;
+import io.stratagraph.front.server.access.Login;
 import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.front.transaction.SessionClaim;
 import io.stratagraph.front.transaction.TransactionManager;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  * may arrive over any connections of this front server. Confined to the loop of its {@link SessionTable}.
  *
  * <p>Bytecode opens a transaction implicitly; a script opens one with {@code g.tx().begin()} and otherwise commits by
- * itself. A request that fails while it runs ends the transaction, and every later one fails until a rollback or a
- * begin, so its partial writes cannot be committed. A request that is refused before it runs changes nothing.
+ * itself. A request that fails or is refused ends the transaction, and every later one fails until a rollback or a
+ * begin, so its partial writes cannot be committed.
  *
  * <p>Drivers reconnect silently and pool connections, so other front servers can get requests of the same session. The
  * {@link SessionClaim} keeps that from splitting a transaction: it is stored before the transaction begins, checked
@@ -41,11 +43,15 @@ import org.jspecify.annotations.Nullable;
 final class Session {
     private static final long IDLE_TIMEOUT_MINUTES = 10;
 
+    /** How long the error response to a request waits for the claim to be marked as aborted. */
+    private static final long ABORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private final TransactionManager transactions;
     private final EventLoop loop;
     private final QueryExecutor executor;
     private final MemoryPool memory;
     private final SessionClaim claim;
+    private final AutocommitMarker autocommitMarker;
     private final Consumer<Session> idleListener;
 
     /** Has each connection that carried a request in progress or of the open transaction. */
@@ -65,8 +71,13 @@ final class Session {
 
     private @Nullable StratagraphException failure;
 
-    /** Whether a script has committed a write by itself since the client last ended or began a transaction. */
-    private boolean hasCommittedAlone;
+    /** The login of the request that began {@link #transaction}. */
+    private Login owner = Login.UNRESTRICTED;
+
+    /** The last task of {@link #recordRefusal}, which consecutive refusals share. */
+    private CompletableFuture<Void> lastRefusal = CompletableFuture.completedFuture(null);
+
+    private boolean lastRefusalOpensTransaction;
 
     /** Calls {@code idleListener} whenever its last pending task has finished. */
     Session(
@@ -74,7 +85,9 @@ final class Session {
             TransactionManager transactions,
             QueryExecutor executor,
             MemoryPool memory,
+            LongSupplier wallClockMillis,
             Consumer<Session> idleListener) {
+        this.autocommitMarker = new AutocommitMarker(key, transactions, wallClockMillis);
         this.memory = memory;
         this.transactions = transactions;
         this.loop = transactions.getLoop();
@@ -87,25 +100,48 @@ final class Session {
         return transaction != null;
     }
 
-    /** Returns whether a later request must learn of a failure, or of a write that it cannot roll back. */
+    /** Returns whether a later request must learn of a failure. */
     boolean hasUnreportedState() {
-        return failure != null || hasCommittedAlone;
+        return failure != null;
     }
 
-    CompletableFuture<Void> submit(QueryRequest request, ClientConnection connection) {
+    CompletableFuture<Void> submit(QueryRequest request, Login login, ClientConnection connection) {
         boolean isNewConnection = !closeListeners.containsKey(connection);
         if (isNewConnection) {
             closeListeners.put(connection, connection.addCloseListener(loop, () -> handleConnectionClose(connection)));
         }
         pendingRequests.add(request.context());
-        request.state().getOutcome().whenComplete((_, _) -> pendingRequests.remove(request.context()));
-        return enqueueTask(() -> {
-            // The client has reconnected and starts over, or repeats begin() within its transaction.
-            if (isNewConnection && transaction != null && request.query().beginsTransaction()) {
-                throw failTransaction(ErrorCode.RETRYABLE, "another connection began it again");
+        CompletableFuture<Void> errorBarrier = new CompletableFuture<>();
+        request.state().errorBarrier = errorBarrier;
+        request.state().getOutcome().whenComplete((_, error) -> {
+            pendingRequests.remove(request.context());
+            if (error != null && !errorBarrier.isDone()) {
+                loop.schedule(ABORT_TIMEOUT_NANOS, () -> errorBarrier.complete(null));
             }
-            return runRequest(request);
         });
+        return enqueueTask(() -> {
+                    // The client has reconnected and starts over, or repeats begin() within its transaction.
+                    if (isNewConnection
+                            && transaction != null
+                            && request.query().beginsTransaction()) {
+                        throw failTransaction(ErrorCode.RETRYABLE, "another connection began it again");
+                    }
+                    return runRequest(request, login);
+                })
+                .whenComplete((_, _) -> errorBarrier.complete(null));
+    }
+
+    /** Ends the transaction of a request that was not submitted: on every front server if {@code updatesClaim}, or else on this one. */
+    @SuppressWarnings("ReferenceEquality")
+    CompletableFuture<Void> recordRefusal(ErrorCode code, boolean opensTransaction, boolean updatesClaim) {
+        if (lastTask != lastRefusal || lastRefusal.isDone() || (opensTransaction && !lastRefusalOpensTransaction)) {
+            lastRefusalOpensTransaction = opensTransaction;
+            lastRefusal = enqueueTask(() -> {
+                recordFailure(code, opensTransaction);
+                return updatesClaim ? abortClaim(opensTransaction) : CompletableFuture.completedFuture(null);
+            });
+        }
+        return lastRefusal;
     }
 
     /** Ends the open transaction, if there is one after the requests in progress. */
@@ -174,52 +210,79 @@ final class Session {
     }
 
     private void handleConnectionClose(ClientConnection connection) {
-        if (closeListeners.remove(connection) != null) {
-            abort("its connection was lost");
+        Cancellable listener = closeListeners.remove(connection);
+        if (listener != null) {
+            listener.cancel();
+            abort("its connection was lost, or had a request refused");
             List.copyOf(pendingRequests)
                     .forEach(request ->
                             request.cancel(StratagraphException.retryable("a connection of the session was lost")));
         }
     }
 
-    private CompletableFuture<Void> runRequest(QueryRequest request) {
+    private CompletableFuture<Void> runRequest(QueryRequest request, Login login) {
         Query query = request.query();
-        boolean onlyEnds = !query.hasStatements() && !query.beginsTransaction();
-        boolean usesTransaction = transaction != null || opensTransaction(query);
-        if (request.context().getCancellation() != null && failure == null && usesTransaction) {
-            failTransaction(ErrorCode.RETRYABLE, "an earlier request was cancelled");
-        }
-        request.context().throwIfCancelled();
+        boolean onlyEnds = !query.hasStatements()
+                && !query.beginsTransaction()
+                && request.context().getCancellation() == null;
         if (onlyEnds && query.getTransactionEnd() == null) {
             return executor.runAlone(request);
         }
         if (onlyEnds && query.getTransactionEnd() == TransactionControl.ROLLBACK) {
             return rollBack(request);
         }
-        if (failure != null && !query.beginsTransaction()) {
-            return repeatFailure(request, failure);
-        }
-        return checkClaim(request).thenCompose(_ -> runStatements(request)).whenComplete((_, error) -> {
-            if (error != null && failure == null && usesTransaction) {
-                ErrorCode code = Futures.unwrap(error) instanceof StratagraphException known
-                        ? known.getCode()
-                        : ErrorCode.UNKNOWN_OUTCOME;
-                failTransaction(code, "an earlier request failed");
-            }
-        });
-    }
-
-    /** Also aborts the claim: the client may have gone on at another front server, where this request is now missing. */
-    private CompletableFuture<Void> repeatFailure(QueryRequest request, StratagraphException error) {
-        boolean hasStatements = request.query().hasStatements();
-        return updateClaim(
-                        request, stored -> hasStatements || stored != SessionClaim.NONE ? SessionClaim.ABORTED : stored)
-                .handle((_, _) -> {
-                    throw error;
+        boolean usesTransaction = transaction != null || opensTransaction(query);
+        boolean needsClaim = opensTransaction(query) || (failure != null && query.hasStatements());
+        return Futures.callSafely(() -> checkRequest(request))
+                .exceptionallyCompose(
+                        error -> abortClaim(needsClaim).thenCompose(_ -> CompletableFuture.failedFuture(error)))
+                .thenCompose(_ -> {
+                    // No other front server can commit a transaction of this request.
+                    request.state().errorBarrier.complete(null);
+                    return runStatements(request, login);
+                })
+                .whenComplete((_, error) -> {
+                    if (error != null) {
+                        recordFailure(
+                                Futures.unwrap(error) instanceof StratagraphException known
+                                        ? known.getCode()
+                                        : ErrorCode.UNKNOWN_OUTCOME,
+                                usesTransaction);
+                    } else if (request.state().getOutcome().isCompletedExceptionally()) {
+                        recordFailure(ErrorCode.RETRYABLE, usesTransaction);
+                    }
                 });
     }
 
-    private static boolean opensTransaction(Query query) {
+    private CompletableFuture<Void> checkRequest(QueryRequest request) {
+        request.context().throwIfCancelled();
+        if (failure != null && !request.query().beginsTransaction()) {
+            throw failure;
+        }
+        if (transaction != null && !owner.isValid()) {
+            throw new AccessRevokedException();
+        }
+        return checkClaim(request);
+    }
+
+    private void recordFailure(ErrorCode code, boolean usesTransaction) {
+        if (failure == null && (usesTransaction || transaction != null)) {
+            failTransaction(code, "an earlier request failed");
+        }
+    }
+
+    /**
+     * Keeps other front servers from committing a transaction that lacks a request. If {@code needsClaim}, the request
+     * may have been the first of its transaction. The update has its own deadline, since that of the request may have passed.
+     */
+    private CompletableFuture<Void> abortClaim(boolean needsClaim) {
+        return claim.getAndUpdate(
+                        loop.getNanos() + ABORT_TIMEOUT_NANOS,
+                        stored -> needsClaim || stored != SessionClaim.NONE ? SessionClaim.ABORTED : stored)
+                .handle((_, _) -> null);
+    }
+
+    static boolean opensTransaction(Query query) {
         return query.beginsTransaction() || (!query.isScript() && query.hasStatements());
     }
 
@@ -233,20 +296,21 @@ final class Session {
             }
             return isReplaceable(stored, query) ? newToken : SessionClaim.ABORTED;
         };
-        return updateClaim(request, update).thenAccept(stored -> {
-            if (isOpenTransaction(stored)) {
-                return;
-            }
-            boolean isReplaced = isReplaceable(stored, query);
-            discardTransaction();
-            failure = null;
-            token = newToken;
-            if (!isReplaced) {
-                throw StratagraphException.retryable(
-                        "the transaction has ended because its connection was lost, or its requests reached several "
-                                + "front servers, which a load balancer must prevent; roll back and run it again");
-            }
-        });
+        return convertClaimError(claim.getAndUpdate(request.deadlineNanos(), update))
+                .thenAccept(stored -> {
+                    if (isOpenTransaction(stored)) {
+                        return;
+                    }
+                    boolean isReplaced = isReplaceable(stored, query);
+                    discardTransaction();
+                    failure = null;
+                    token = newToken;
+                    if (!isReplaced) {
+                        throw StratagraphException.retryable(
+                                "the transaction has ended because its connection was lost, or its requests reached several "
+                                        + "front servers, which a load balancer must prevent; roll back and run it again");
+                    }
+                });
     }
 
     private boolean isOpenTransaction(long storedToken) {
@@ -260,39 +324,50 @@ final class Session {
     }
 
     /** Whatever the outcome of the update, the request has applied nothing to the graph. */
-    private CompletableFuture<Long> updateClaim(QueryRequest request, LongUnaryOperator update) {
-        return claim.getAndUpdate(request.deadlineNanos(), update).exceptionally(error -> {
+    private static <T> CompletableFuture<T> convertClaimError(CompletableFuture<T> update) {
+        return update.exceptionally(error -> {
             throw StratagraphException.retryable(describeClaimError(error));
         });
     }
 
     private CompletableFuture<Void> rollBack(QueryRequest request) {
         failTransaction(ErrorCode.RETRYABLE, "its rollback did not finish");
-        return updateClaim(request, _ -> SessionClaim.NONE).thenAccept(_ -> {
-            failure = null;
-            // A server that opens a transaction for every script would undo those writes, so success would mislead.
-            if (hasCommittedAlone) {
-                hasCommittedAlone = false;
-                throw StratagraphException.invalidRequest(
-                        "nothing was rolled back: each script of a session commits by itself unless it follows g.tx().begin()");
-            }
-            executor.sendResults(request, List.of());
-        });
+        return convertClaimError(claim.getAndUpdate(request.deadlineNanos(), _ -> SessionClaim.NONE))
+                .thenCompose(_ -> updateAutocommitMarker(request, false))
+                .thenAccept(hasCommittedAlone -> {
+                    failure = null;
+                    // A server that opens a transaction for every script would undo those writes, so success would
+                    // mislead.
+                    if (hasCommittedAlone) {
+                        throw StratagraphException.invalidRequest(
+                                "nothing was rolled back: each script of a session commits by itself unless it follows g.tx().begin()");
+                    }
+                    executor.sendResults(request, List.of());
+                });
     }
 
-    private CompletableFuture<Void> runStatements(QueryRequest request) {
+    private CompletableFuture<Boolean> updateAutocommitMarker(QueryRequest request, boolean isSet) {
+        return convertClaimError(autocommitMarker.getAndSet(isSet, request.deadlineNanos()));
+    }
+
+    private CompletableFuture<Void> runStatements(QueryRequest request, Login login) {
         Query query = request.query();
         if (transaction == null && !opensTransaction(query)) {
-            hasCommittedAlone = (hasCommittedAlone || query.isMutating()) && query.getTransactionEnd() == null;
-            return executor.runAlone(request);
+            boolean hasEnd = query.getTransactionEnd() != null;
+            return hasEnd || (query.isMutating() && !query.isExplanation())
+                    ? updateAutocommitMarker(request, !hasEnd).thenCompose(_ -> executor.runAlone(request))
+                    : executor.runAlone(request);
         }
-        hasCommittedAlone = false;
         if (request.options().idempotencyKey() != null) {
             throw StratagraphException.invalidRequest("idempotencyKey is not supported inside g.tx()");
         }
+        if (transaction == null) {
+            owner = login;
+        }
         CompletableFuture<GraphTransaction> opened = transaction != null
                 ? CompletableFuture.completedFuture(transaction)
-                : transactions.begin(GraphTransaction.Mode.INTERACTIVE, request.context());
+                : updateAutocommitMarker(request, false)
+                        .thenCompose(_ -> transactions.begin(GraphTransaction.Mode.INTERACTIVE, request.context()));
         return opened.thenCompose(current -> {
             transaction = current;
             current.setContext(request.context());

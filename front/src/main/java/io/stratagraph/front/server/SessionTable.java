@@ -2,12 +2,15 @@ package io.stratagraph.front.server;
 
 import io.stratagraph.front.transaction.SessionClaim;
 import io.stratagraph.front.transaction.TransactionManager;
+import io.stratagraph.model.ErrorCode;
 import io.stratagraph.runtime.work.MemoryPool;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /**
  * The sessions whose keys hash to one lane, whichever connections carry their requests. Confined to that lane's loop.
@@ -18,9 +21,13 @@ import java.util.SequencedSet;
 final class SessionTable {
     private static final int MAX_IDLE_SESSIONS = 4_096;
 
+    /** Refused requests bypass admission, so this bounds the work that they cause in storage. */
+    private static final int MAX_PENDING_REFUSALS = 256;
+
     private final TransactionManager transactions;
     private final QueryExecutor executor;
     private final MemoryPool memory;
+    private final LongSupplier wallClockMillis;
     private final Map<SessionKey, Session> sessions = new HashMap<>();
 
     /** The sessions without a request in progress, least recently used first. */
@@ -28,7 +35,11 @@ final class SessionTable {
 
     private final SequencedSet<SessionKey> idleWithoutTransaction = new LinkedHashSet<>();
 
-    SessionTable(TransactionManager transactions, QueryExecutor executor, MemoryPool memory) {
+    private int pendingRefusalCount;
+
+    SessionTable(
+            TransactionManager transactions, QueryExecutor executor, MemoryPool memory, LongSupplier wallClockMillis) {
+        this.wallClockMillis = wallClockMillis;
         this.memory = memory;
         this.transactions = transactions;
         this.executor = executor;
@@ -44,7 +55,26 @@ final class SessionTable {
         idleWithTransaction.remove(key);
         idleWithoutTransaction.remove(key);
         return sessions.computeIfAbsent(
-                key, _ -> new Session(key, transactions, executor, memory, session -> handleIdleSession(key, session)));
+                key,
+                _ -> new Session(
+                        key,
+                        transactions,
+                        executor,
+                        memory,
+                        wallClockMillis,
+                        session -> handleIdleSession(key, session)));
+    }
+
+    /** Ends the transaction of a refused request. The future completes when the refusal may be sent. */
+    CompletableFuture<Void> recordRefusal(SessionKey key, ErrorCode code, boolean opensTransaction) {
+        if (pendingRefusalCount == MAX_PENDING_REFUSALS) {
+            activateSession(key).recordRefusal(code, opensTransaction, false);
+            return CompletableFuture.completedFuture(null);
+        }
+        pendingRefusalCount++;
+        return activateSession(key)
+                .recordRefusal(code, opensTransaction, true)
+                .whenComplete((_, _) -> pendingRefusalCount--);
     }
 
     private void handleIdleSession(SessionKey key, Session session) {

@@ -24,7 +24,6 @@ import io.stratagraph.front.query.QueryLimits;
 import io.stratagraph.front.server.access.Login;
 import io.stratagraph.front.server.wire.DriverProfile;
 import io.stratagraph.front.server.wire.GraphSonFormat;
-import io.stratagraph.front.server.wire.MalformedRequestException;
 import io.stratagraph.front.server.wire.RequestHeader;
 import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireRequest;
@@ -32,6 +31,7 @@ import io.stratagraph.model.StratagraphException;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.apache.tinkerpop.gremlin.process.traversal.GraphOp;
 import org.apache.tinkerpop.gremlin.util.Tokens;
 
 /**
@@ -124,10 +124,12 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
                 new FrameResponder(format, Objects.requireNonNullElse(header.id(), UNKNOWN_REQUEST_ID), false, text);
         if (header.operation().equals(Tokens.OPS_AUTHENTICATION)) {
             gate.verifyResponse(header.saslResponse(), responder);
-        } else if (gate.getLimiter().isMessageTruncated()) {
-            gate.holdRequest(responder, () -> responder.sendError(TRUNCATED));
+            return;
+        }
+        ByteBuf copy = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(message));
+        if (gate.getLimiter().isMessageTruncated()) {
+            gate.holdRequest(responder, () -> refuseMessage(format, copy, text, TRUNCATED));
         } else {
-            ByteBuf copy = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(message));
             gate.holdRequest(responder, () -> dispatchMessage(context, format, copy, text));
         }
     }
@@ -138,38 +140,42 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
             new FrameResponder(format, refusedId, false, text).sendError(RequestDispatcher.OVERLOADED);
             return;
         }
-        boolean oversized = message.readableBytes() > QueryLimits.MAX_REQUEST_BYTES;
-        // Decoding a prefix of an oversized message fails, but finds the request id.
-        ByteBuf content = oversized ? message.readSlice(RequestHeader.PREFIX_BYTES) : message;
         connection
                 .getIntake()
                 .addMessage(
-                        content,
-                        () -> format.decodeRequest(content),
+                        message,
+                        () -> format.decodeRequest(message),
                         request -> dispatchRequest(context, format, request, text),
                         failure -> {
-                            if (failure instanceof MalformedRequestException e) {
-                                new FrameResponder(
-                                                format,
-                                                Objects.requireNonNullElse(e.getRequestId(), UNKNOWN_REQUEST_ID),
-                                                false,
-                                                text)
-                                        .sendError(ClientError.of(
-                                                oversized
-                                                        ? QueryLimits.newLimitError(
-                                                                "bytes", QueryLimits.MAX_REQUEST_BYTES)
-                                                        : e));
+                            if (failure instanceof StratagraphException) {
+                                refuseMessage(format, message, text, ClientError.of(failure));
                             } else {
                                 exceptionCaught(context, failure);
                             }
                         });
     }
 
+    private void refuseMessage(WireFormat format, ByteBuf message, boolean text, ClientError error) {
+        UUID requestId = Objects.requireNonNullElse(format.decodeHeader(message).id(), UNKNOWN_REQUEST_ID);
+        connection
+                .getLane()
+                .dispatcher()
+                .refuseUndecoded(
+                        connection,
+                        Objects.requireNonNull(gate.getLogin()),
+                        format,
+                        message,
+                        error,
+                        new FrameResponder(format, requestId, false, text)::sendError);
+    }
+
     private void dispatchRequest(
             ChannelHandlerContext context, WireFormat format, RequestCompiler compiler, boolean text) {
         WireRequest request = compiler.getMessage();
         boolean bytecode = request.operation().equals(Tokens.OPS_BYTECODE);
-        Responder responder = new FrameResponder(format, request.id(), bytecode, text);
+        FrameResponder responder = new FrameResponder(format, request.id(), bytecode, text);
+        responder.sendsUnreadableError =
+                driver.language() == DriverProfile.Language.PYTHON && request.isOperation(GraphOp.TX_COMMIT);
         Login login = Objects.requireNonNull(gate.getLogin());
         if (!login.isValid()) {
             // The Java driver cannot respond to a second challenge, but it authenticates again on a new connection.
@@ -214,6 +220,9 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     private final class FrameResponder extends Responder {
         private final boolean text;
 
+        /** Set for a commit of the Python driver; see {@link CommitFailureGuard}. */
+        private boolean sendsUnreadableError;
+
         FrameResponder(WireFormat format, UUID requestId, boolean asTraversers, boolean text) {
             super(format, driver, requestId, asTraversers);
             this.text = text && format instanceof GraphSonFormat;
@@ -236,7 +245,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
 
         @Override
         void sendError(ClientError error) {
-            send(encodeError(error));
+            send(sendsUnreadableError ? encodeUnreadable(error) : encodeError(error));
         }
 
         private WebSocketFrame createFrame(ByteBuf message) {

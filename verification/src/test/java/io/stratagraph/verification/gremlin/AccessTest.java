@@ -16,7 +16,10 @@ import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.verification.cluster.TestCluster;
 import io.stratagraph.verification.faults.cluster.Certificates;
 import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -169,6 +172,51 @@ class AccessTest {
                 != expectedStatus) {
             Thread.sleep(100);
         }
+    }
+
+    @Test
+    @Timeout(120)
+    void endsTheOpenTransactionOfADemotedUser() throws Exception {
+        setRole("bob", Role.WRITE, 200);
+        Cluster firstDriver = openDriver("bob", PASSWORD);
+        Cluster secondDriver = openDriver("bob", PASSWORD);
+        try {
+            firstDriver
+                    .connect("demoted")
+                    .submit("g.tx().begin(); g.addV().property(id, 'demoted')")
+                    .all()
+                    .join();
+            setRole("bob", Role.READ, 403);
+
+            assertRefused(
+                    403,
+                    () -> secondDriver
+                            .connect("demoted")
+                            .submit("g.tx().commit()")
+                            .all()
+                            .join());
+            assertThat(secondDriver.connect().submit("g.V('demoted')").all().join())
+                    .isEmpty();
+        } finally {
+            firstDriver.close();
+            secondDriver.close();
+        }
+    }
+
+    /** The Python driver ignores an error with the id of its close, and raises a KeyError with any other id. */
+    @Test
+    void refusesPythonsHttpCloseWithAnIdThatMakesItRaise() throws Exception {
+        HttpRequest close = HttpRequest.newBuilder(
+                        URI.create("https://localhost:" + cluster.getEndpoint(0).port()))
+                .headers("Content-Type", "application/vnd.graphbinary-v1.0", "User-Agent", "Gremlin-Python.3.8.1")
+                .headers(createAuthorizationHeader("write", "wrong-password"))
+                .POST(HttpRequest.BodyPublishers.ofByteArray(WebSocketProbe.encodeRequest("session", null)))
+                .build();
+        HttpResponse<String> response = https.client().send(close, HttpResponse.BodyHandlers.ofString());
+
+        assertThat(response.statusCode()).isEqualTo(401);
+        assertThat(HttpProbe.JSON.readTree(response.body()).get("requestId").asText())
+                .startsWith("UNKNOWN_OUTCOME: ");
     }
 
     @Test

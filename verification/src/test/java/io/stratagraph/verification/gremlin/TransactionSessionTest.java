@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import io.stratagraph.cli.cluster.ClusterLayout;
+import io.stratagraph.front.query.QueryLimits;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.verification.cluster.TestCluster;
 import java.net.URI;
@@ -26,6 +27,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.GraphOp;
 import org.apache.tinkerpop.gremlin.process.traversal.Order;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
+import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.structure.Direction;
 import org.apache.tinkerpop.gremlin.structure.T;
@@ -336,12 +338,14 @@ class TransactionSessionTest {
 
     @ParameterizedTest
     @CsvSource({
-        PYTHON + ", unreadable: .*RETRYABLE: .*",
-        "Python/3.11 aiohttp/3.13.2, closed",
-        "app Gremlin-Go.3.7.4 go1.26.3 linux.NotAvailable amd64, OK",
-        "Node.js/22, OK"
+        PYTHON + ", unreadable: .*RETRYABLE: .*, unreadable: .*RETRYABLE: .*",
+        "Python/3.11 aiohttp/3.13.2, unreadable: .*RETRYABLE: .*, unreadable: .*RETRYABLE: .*",
+        "unidentified, RETRYABLE: .*, closed",
+        "app Gremlin-Go.3.7.4 go1.26.3 linux.NotAvailable amd64, RETRYABLE: .*, OK",
+        "Node.js/22, RETRYABLE: .*, OK"
     })
-    void failsTheCloseOfADriverThatMayIgnoreAFailedCommit(String userAgent, String expected) throws Exception {
+    void failsTheCloseOfADriverThatMayIgnoreAFailedCommit(String userAgent, String expectedForCommit, String expected)
+            throws Exception {
         Object counter = g.addV().property("n", 0).id().next();
         WebSocketProbe probe = openProbe(0, userAgent);
         assertThat(probe.submit(
@@ -349,9 +353,9 @@ class TransactionSessionTest {
                         g.V(counter).has("n", 0).property("n", 1).asAdmin().getBytecode()))
                 .isEqualTo(OK);
         observer.V(counter).property("n", 2).iterate();
-        assertThat(probe.submit(sessionId, COMMIT)).startsWith("RETRYABLE: ");
+        assertThat(probe.submit(sessionId, COMMIT)).matches(expectedForCommit);
         assertThat(probe.closeSession(sessionId)).matches(expected);
-        assertThat(openProbe(1, userAgent).submit(sessionId, COMMIT)).startsWith("RETRYABLE: ");
+        assertThat(openProbe(1, userAgent).submit(sessionId, COMMIT)).matches(expectedForCommit);
     }
 
     @Test
@@ -527,5 +531,66 @@ class TransactionSessionTest {
                 + ".aggregate('x').cap('x').addV().property('amounts', select('x')).id()";
 
         assertThat(openProbe(0, DOTNET).submit(sessionId, script)).contains("maxValueBytes");
+    }
+
+    @Test
+    void refusesALateRollbackAtAnotherFrontServer() throws Exception {
+        WebSocketProbe first = openProbe(0, DOTNET);
+        WebSocketProbe second = openProbe(1, DOTNET);
+        for (int round = 0; round < 2; round++) {
+            assertThat(first.submit(sessionId, "g.addV()")).isEqualTo(OK);
+            assertThat(second.submit(sessionId, ROLLBACK)).startsWith("INVALID_REQUEST: nothing was rolled back");
+            assertThat(first.submit(sessionId, ROLLBACK)).isEqualTo(OK);
+        }
+        for (String boundary : List.of("g.tx().commit()", "g.tx().begin()")) {
+            assertThat(first.submit(sessionId, "g.addV()")).isEqualTo(OK);
+            assertThat(second.submit(sessionId, boundary)).isEqualTo(OK);
+            assertThat(first.submit(sessionId, ROLLBACK)).isEqualTo(OK);
+        }
+    }
+
+    /** The requests fail in the parser, the options, the decoder and the size limit. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "1, false", "1, true"})
+    void commitsNothingAfterARefusedRequest(int refusingFrontIndex, boolean isFirstRequest) throws Exception {
+        WebSocketProbe probe = openProbe(0, DOTNET);
+        WebSocketProbe refusing = openProbe(refusingFrontIndex, DOTNET);
+        for (Traversal<?, ?> refused : List.<Traversal<?, ?>>of(
+                g.V().pageRank(),
+                g.with("isolation", "none").V(),
+                g.inject(Runtime.class),
+                g.inject("x".repeat(QueryLimits.MAX_REQUEST_BYTES)))) {
+            String session = UUID.randomUUID().toString();
+            if (!isFirstRequest) {
+                assertThat(probe.submit(session, createWrite(1))).isEqualTo(OK);
+            }
+            assertThat(refusing.submit(session, refused.asAdmin().getBytecode()))
+                    .startsWith("INVALID_REQUEST: ");
+            assertThat(probe.submit(session, createWrite(2))).contains("the transaction has ended");
+            assertThat(probe.submit(session, COMMIT)).contains("the transaction has ended");
+            assertThat(probe.submit(session, ROLLBACK)).isEqualTo(OK);
+            assertThat(probe.submit(session, "g.inject(1)")).isEqualTo(OK);
+        }
+        assertThat(readWrittenNumbers()).isEmpty();
+    }
+
+    @Test
+    void continuesAfterARefusedScriptOutsideATransaction() throws Exception {
+        WebSocketProbe probe = openProbe(0, DOTNET);
+        assertThat(probe.submit(sessionId, "g.V(")).startsWith("INVALID_REQUEST: ");
+        assertThat(probe.submit(sessionId, "g.addV()")).isEqualTo(OK);
+    }
+
+    @Test
+    void commitsNothingAfterARequestHasTimedOutAtAnotherFrontServer() throws Exception {
+        WebSocketProbe first = openProbe(0, DOTNET);
+        WebSocketProbe second = openProbe(1, DOTNET);
+        for (int round = 0; round < 10; round++) {
+            assertThat(first.submit(sessionId + round, createWrite(round))).isEqualTo(OK);
+            assertThat(second.submit(sessionId + round, "g.with('evaluationTimeout', 1).addV()"))
+                    .startsWith("RETRYABLE: ");
+            assertThat(first.submit(sessionId + round, COMMIT)).startsWith("RETRYABLE: ");
+        }
+        assertThat(readWrittenNumbers()).isEmpty();
     }
 }

@@ -30,12 +30,18 @@ public record DriverProfile(Language language, boolean readsOffsetDateTime) {
     private static final Pattern JAVASCRIPT_RUNTIME =
             Pattern.compile("(?:Node\\.js|Deno|Bun|Mozilla)/.*|node|Cloudflare-Workers");
 
+    /** What the Python driver's transport sends if the driver's own user agent is disabled. */
+    private static final Pattern PYTHON_RUNTIME = Pattern.compile("Python/\\S+ aiohttp/\\S+");
+
     /** Identifies the sender of an HTTP request or, with {@code isWebSocket}, of a WebSocket handshake. */
     public static DriverProfile fromUserAgent(String userAgent, boolean isWebSocket) {
         Matcher stock = STOCK_USER_AGENT.matcher(userAgent);
         if (stock.find()) {
             Language language = Language.valueOf(stock.group("language").toUpperCase(Locale.ROOT));
             return new DriverProfile(language, language == Language.JAVA || stock.group("before38") == null);
+        }
+        if (isWebSocket && PYTHON_RUNTIME.matcher(userAgent).matches()) {
+            return new DriverProfile(Language.PYTHON, true);
         }
         return isWebSocket && JAVASCRIPT_RUNTIME.matcher(userAgent).matches()
                 ? new DriverProfile(Language.JAVASCRIPT, false)

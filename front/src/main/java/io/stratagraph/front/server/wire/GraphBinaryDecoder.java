@@ -81,12 +81,10 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
 
     WireRequest decodeRequest() {
         int byteCount = input.getRemaining();
-        UUID requestId = null;
         try {
-            requestId = readRequestId();
-            return new WireRequest(requestId, readOperation(), readMap(), byteCount);
+            return new WireRequest(readRequestId(), readOperation(), readMap(), byteCount);
         } catch (IOException | RuntimeException e) {
-            throw new MalformedRequestException(requestId, e);
+            throw new MalformedRequestException(e);
         }
     }
 

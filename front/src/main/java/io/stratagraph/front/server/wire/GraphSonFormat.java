@@ -78,7 +78,7 @@ public final class GraphSonFormat implements WireFormat {
             }
             return new WireRequest(UUID.fromString(id.toString()), operation, argumentMap, input.readableBytes());
         } catch (IOException | RuntimeException e) {
-            throw new MalformedRequestException(decodeHeader(input).id(), e);
+            throw new MalformedRequestException(e);
         }
     }
 
@@ -92,7 +92,7 @@ public final class GraphSonFormat implements WireFormat {
         try {
             return GraphSonDecoder.decodeObject(input);
         } catch (IOException | RuntimeException e) {
-            throw new MalformedRequestException(null, e);
+            throw new MalformedRequestException(e);
         }
     }
 

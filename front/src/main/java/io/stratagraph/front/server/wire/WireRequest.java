@@ -2,6 +2,9 @@ package io.stratagraph.front.server.wire;
 
 import java.util.Map;
 import java.util.UUID;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import org.apache.tinkerpop.gremlin.process.traversal.GraphOp;
+import org.apache.tinkerpop.gremlin.util.Tokens;
 
 /** A decoded request message, whose arguments are not checked yet. */
 public record WireRequest(UUID id, String operation, Map<?, ?> arguments, int byteCount) {
@@ -9,4 +12,8 @@ public record WireRequest(UUID id, String operation, Map<?, ?> arguments, int by
     public static final String EXPLAIN = "explain";
 
     public static final String PROFILE = "profile";
+
+    public boolean isOperation(GraphOp graphOperation) {
+        return arguments.get(Tokens.ARGS_GREMLIN) instanceof Bytecode bytecode && graphOperation.equals(bytecode);
+    }
 }

@@ -1,0 +1,20 @@
+# `commit()` applied the rest of a transaction after one of its requests had failed
+
+Found by an independent model that tested the clients.
+
+**Symptom.** A request timed out at another front server, or was refused while it was parsed. The commit then stored the
+debit without the credit.
+
+**Cause.** The session's claim was marked as aborted only within the failed request's own deadline, and refusals never
+reached the session.
+
+**Fix.** Each failure and refusal is a task of the session. It marks the claim with a deadline of its own, and the error is
+sent afterwards. A message that cannot be decoded is searched for its session argument. An HTTP request that is refused from
+its headers ends the transactions of its connection.
+
+**Cost.** A syntax error or an overload refusal now ends the transaction. Such an error costs a read or a commit, and waits
+up to 5 s for it. If the front server cannot reach storage in that time, or has 256 refusals pending on the lane, only it
+knows of the failure.
+
+**Test.** `TransactionSessionTest.commitsNothingAfterARefusedRequest` and
+`commitsNothingAfterARequestHasTimedOutAtAnotherFrontServer`.
