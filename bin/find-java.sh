@@ -1,4 +1,4 @@
-# Sourced by the other scripts. Sets JAVA_HOME to a JDK of release 25 or later, or exits with instructions.
+# Sourced by the other scripts. Sets the locale, and JAVA_HOME to a JDK of release 25 or later, or exits with instructions.
 
 is_supported_jdk() {
   local major
@@ -32,3 +32,5 @@ run_maven() {
 
 JAVA_HOME=$(find_java_home) || exit 1
 export JAVA_HOME
+# The JVM decodes arguments, environment variables and file names in the charset of the locale, which no option overrides.
+export LC_ALL=C.UTF-8

@@ -109,7 +109,7 @@ final class ComponentsCommand implements Callable<Integer> {
         } else {
             printer.printCsv(standardOutput);
         }
-        if (standardOutput.checkError() || System.out.checkError()) {
+        if (standardOutput.checkError()) {
             throw new CommandException("Cannot write to standard output, so the list of components is incomplete");
         }
     }

@@ -9,6 +9,10 @@ import io.stratagraph.client.TerminalText;
 import io.stratagraph.model.CommandException;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.server.CommandSyntax;
+import java.io.PrintStream;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.Locale;
 import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -39,7 +43,20 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        Locale.setDefault(Locale.ROOT);
+        CommandLine commandLine =
+                createCommandLine().setOut(createWriter(System.out)).setErr(createWriter(System.err));
+        int exitStatus = commandLine.execute(arguments);
+        if (commandLine.getOut().checkError() && exitStatus == CommandLine.ExitCode.OK) {
+            commandLine.getErr().println("The command has run, but its result cannot be written to standard output");
+            exitStatus = CommandLine.ExitCode.SOFTWARE;
+        }
+        System.exit(exitStatus);
+    }
+
+    /** Its {@code checkError()} also reports the errors of {@code stream}. */
+    private static PrintWriter createWriter(PrintStream stream) {
+        return new PrintWriter(stream, true, StandardCharsets.UTF_8);
     }
 
     public static CommandLine createCommandLine() {

@@ -8,6 +8,8 @@ public final class CommandSyntax {
     /** The output of {@code --version}. */
     public static final String VERSION = "Stratagraph 0.3.0";
 
+    private static final char REPLACEMENT_CHARACTER = 0xFFFD;
+
     private CommandSyntax() {}
 
     /** Affects only the subcommands that {@code commandLine} already has. */
@@ -17,6 +19,20 @@ public final class CommandSyntax {
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 // For --node-option=--tls-ca=FILE, whose value is also an option of the command.
-                .setAllowOptionsAsOptionParameters(true);
+                .setAllowOptionsAsOptionParameters(true)
+                .setExecutionStrategy(CommandSyntax::executeCommand);
+    }
+
+    /** The JVM has replaced the bytes that it could not decode with U+FFFD. */
+    private static int executeCommand(CommandLine.ParseResult parsed) {
+        for (int index = 0; index < parsed.originalArgs().size(); index++) {
+            if (parsed.originalArgs().get(index).indexOf(REPLACEMENT_CHARACTER) >= 0) {
+                throw new CommandLine.ParameterException(
+                        parsed.commandSpec().commandLine(),
+                        "Argument %d is not valid %s text. Pass it as UTF-8, on a system that has the locale C.UTF-8; in a query, write U+FFFD itself as \\uFFFD"
+                                .formatted(index + 1, System.getProperty("native.encoding")));
+            }
+        }
+        return new CommandLine.RunLast().execute(parsed);
     }
 }

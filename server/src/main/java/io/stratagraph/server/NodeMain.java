@@ -3,6 +3,7 @@ package io.stratagraph.server;
 import io.stratagraph.model.CommandException;
 import io.stratagraph.runtime.Futures;
 import java.security.Security;
+import java.util.Locale;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,6 +14,12 @@ import picocli.CommandLine;
  * it can observe. The JVM reports its own crashes and an exhausted heap, and only the parent process sees a SIGKILL.
  */
 public final class NodeMain {
+    static {
+        // Formatted numbers become names and protocol text. The logger takes its date format from the locale when it is
+        // created.
+        Locale.setDefault(Locale.ROOT);
+    }
+
     private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
     private static final String SIGNAL_THREAD_SUFFIX = " handler";
 

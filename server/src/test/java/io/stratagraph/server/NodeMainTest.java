@@ -40,6 +40,12 @@ class NodeMainTest {
     }
 
     @Test
+    void formatsAsciiDigitsInAnyLocale() throws Exception {
+        assertThat(runFailingNode(List.of("-Duser.language=ar", "-Duser.country=EG")))
+                .containsPattern("[0-9]{2}:[0-9]{2}.*Exiting: ");
+    }
+
+    @Test
     void explainsANativeLibraryThatCannotBeLoaded() throws Exception {
         Files.writeString(directory.resolve("secret"), "0123456789abcdef");
         // The dynamic linker refuses this file as it does one on a noexec mount.
