@@ -5,8 +5,8 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import io.stratagraph.model.CommandException;
 import io.stratagraph.model.StratagraphException;
-import java.io.BufferedInputStream;
 import java.io.BufferedReader;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -15,17 +15,12 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.zip.GZIPInputStream;
-import org.apache.commons.compress.archivers.zip.ZipArchiveInputStream;
-import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
-import org.apache.commons.io.ByteOrderMark;
-import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +31,6 @@ import org.jspecify.annotations.Nullable;
 final class CsvFile implements AutoCloseable {
     private static final int MAX_TITLE_LINE_COUNT = 20;
     private static final int BUFFER_SIZE = 1 << 20;
-    private static final int SIGNATURE_BYTES = 4;
 
     private final Path path;
     private final FileChannel channel;
@@ -70,37 +64,24 @@ final class CsvFile implements AutoCloseable {
     }
 
     private BufferedReader openReader() throws IOException {
-
-        BOMInputStream text = BOMInputStream.builder()
-                .setInputStream(openDecompressed())
-                .setByteOrderMarks(
-                        ByteOrderMark.UTF_8,
-                        ByteOrderMark.UTF_16LE,
-                        ByteOrderMark.UTF_16BE,
-                        ByteOrderMark.UTF_32LE,
-                        ByteOrderMark.UTF_32BE)
-                .get();
-        if (text.hasBOM()) {
-            charset = Charset.forName(text.getBOMCharsetName());
-        }
-        return new BufferedReader(new InputStreamReader(text, charset.newDecoder()));
+        CsvText text = CsvText.open(Channels.newInputStream(channel), charset);
+        charset = text.charset();
+        return new BufferedReader(new InputStreamReader(text.bytes(), charset.newDecoder()));
     }
 
-    private InputStream openDecompressed() throws IOException {
-        InputStream bytes = new BufferedInputStream(Channels.newInputStream(channel));
-        bytes.mark(SIGNATURE_BYTES);
-        byte[] signature = bytes.readNBytes(SIGNATURE_BYTES);
-        bytes.reset();
-        if (ZipArchiveInputStream.matches(signature, signature.length)) {
-            throw StratagraphException.invalidRequest(
-                    "the file is a workbook or a zip archive; save it as CSV, or unpack it");
+    /** Returns whether the start of the file can be read and has no header line, valid or not, whatever invalid characters it has. */
+    static boolean lacksHeaderLine(Path path, CsvOptions options) {
+        try (InputStream file = Files.newInputStream(path)) {
+            CsvText text = CsvText.open(file, options.defaultCharset());
+            return new String(text.bytes().readNBytes(BUFFER_SIZE), text.charset())
+                    .lines()
+                    .limit(MAX_TITLE_LINE_COUNT + 1)
+                    .noneMatch(options.columnNames().createHeaderPattern().asPredicate());
+        } catch (StratagraphException archive) {
+            return true;
+        } catch (IOException unreadable) {
+            return false;
         }
-        if (GzipCompressorInputStream.matches(signature, signature.length)) {
-            return new GZIPInputStream(bytes, BUFFER_SIZE);
-        }
-        return BZip2CompressorInputStream.matches(signature, signature.length)
-                ? new BZip2CompressorInputStream(bytes, true)
-                : bytes;
     }
 
     /** Leaves {@code reader} at the start of the header, and returns the separator. */
@@ -165,6 +146,7 @@ final class CsvFile implements AutoCloseable {
                         .formatted(charset);
             case StratagraphException invalid -> invalid.getDetail();
             case CsvParseException malformed -> "the row is not valid CSV: " + malformed.getMessage();
+            case EOFException _ -> "the file cannot be read: it is truncated";
             case Throwable other -> "the file cannot be read: " + other.getMessage();
         };
         return new CommandException("%s:%d: %s".formatted(path, line, cause), exception);

@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -19,8 +21,11 @@ public final class CsvLoader {
     /** Keeps a batch of wide rows well below the size limit of a transaction. */
     private static final int MAX_BATCH_CHARACTERS = 1 << 20;
 
-    /** Other files of a directory, such as a README, are loaded only if they have a valid header. */
     private static final Pattern CSV_FILE_NAME = Pattern.compile("(?i).*\\.[ct]sv(\\.gz|\\.bz2)?");
+
+    /** Documents and scripts, which may quote the names of system columns. */
+    private static final Pattern DOCUMENT_FILE_NAME =
+            Pattern.compile("(?i)readme.*|.*\\.(md|rst|html?|json|ya?ml|py|sh|sql|log)");
 
     private record Batch(Path path, CsvHeader header, List<CsvRow> rows, double progress) implements BatchSource {
         @Override
@@ -83,33 +88,52 @@ public final class CsvLoader {
             throw new CommandException(export.describeUnfinishedJob());
         }
         int fileCount = 0;
+        List<Path> subdirectories = new ArrayList<>();
+        Set<String> addedSeries = new HashSet<>();
+        Map<Path, CommandException> failures = new TreeMap<>();
         try (Stream<Path> entries = Files.list(directory)) {
             for (Path path : entries.sorted().toList()) {
                 if (Files.isHidden(path)) {
                     continue;
                 }
                 if (Files.isDirectory(path)) {
-                    fileCount += addDirectory(path, notices);
-                } else if (Files.isRegularFile(path) && tryAddFile(path, notices)) {
-                    fileCount++;
+                    subdirectories.add(path);
+                } else if (!Files.exists(path)) {
+                    throw new CommandException(path + ": the target of the link does not exist");
+                } else if (Files.isRegularFile(path)) {
+                    try {
+                        addFile(path, notices);
+                        addedSeries.add(getSeriesName(path));
+                        fileCount++;
+                    } catch (CommandException failure) {
+                        failures.put(path, failure);
+                    }
                 }
             }
+        }
+        for (Map.Entry<Path, CommandException> failure : failures.entrySet()) {
+            if (mayHoldRows(failure.getKey(), addedSeries)) {
+                throw failure.getValue();
+            }
+            notices.accept("Skipping " + failure.getValue().getMessage());
+        }
+        for (Path subdirectory : subdirectories) {
+            fileCount += addDirectory(subdirectory, notices);
         }
         return fileCount;
     }
 
-    private boolean tryAddFile(Path path, Consumer<String> notices) throws IOException {
-        try {
-            addFile(path, notices);
-            return true;
-        } catch (CommandException exception) {
-            if (Files.size(path) > 0
-                    && CSV_FILE_NAME.matcher(path.getFileName().toString()).matches()) {
-                throw exception;
-            }
-            notices.accept("Skipping " + exception.getMessage());
-            return false;
-        }
+    private boolean mayHoldRows(Path path, Set<String> addedSeries) throws IOException {
+        String name = path.getFileName().toString();
+        return Files.size(path) > 0
+                && (CSV_FILE_NAME.matcher(name).matches()
+                        || addedSeries.contains(getSeriesName(path))
+                        || !(DOCUMENT_FILE_NAME.matcher(name).matches() || CsvFile.lacksHeaderLine(path, options)));
+    }
+
+    /** Returns what the names of numbered files, such as {@code part-00000} and {@code part-00001.gz}, have in common. */
+    private static String getSeriesName(Path path) {
+        return path.getFileName().toString().replaceAll("\\d+|\\.(gz|bz2)$", "");
     }
 
     private void addFile(Path path, Consumer<String> notices) throws IOException {

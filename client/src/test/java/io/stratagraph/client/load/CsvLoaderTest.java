@@ -34,12 +34,15 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CsvLoaderTest {
@@ -107,6 +110,50 @@ class CsvLoaderTest {
                 .satisfiesExactly(
                         notice -> assertThat(notice).contains("Skipping", "README:1: no header"),
                         notice -> assertThat(notice).contains("Skipping", "part-00001.csv"));
+    }
+
+    static Stream<Arguments> listDamagedFiles() throws IOException {
+        return Stream.of(
+                Arguments.of("latin", PLAIN.getBytes(ISO_8859_1)),
+                Arguments.of("truncated.gz", Arrays.copyOf(compressBytes(PLAIN.getBytes(UTF_8)), 12)),
+                Arguments.of("misspelled.txt", "~id,age:Integer\nv,1\n".getBytes(UTF_8)),
+                Arguments.of("part-00001", "v3,person,Ann,4\n".getBytes(UTF_8)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listDamagedFiles")
+    void refusesADirectoryWithADamagedDataFileOfAnyName(String name, byte[] content) throws IOException {
+        Files.writeString(directory.resolve("part-00002"), PLAIN);
+        Files.write(directory.resolve(name), content);
+
+        assertThatThrownBy(this::loadFiles).isInstanceOf(CommandException.class).hasMessageContaining(name + ":1: ");
+        assertThat(loadedRows).isEmpty();
+    }
+
+    @Test
+    void skipsDocumentsAndImagesOfADirectory() throws Exception {
+        Files.writeString(directory.resolve("columns.md"), "| ~id | The key: a number, or a name |\n");
+        Files.write(directory.resolve("model.png"), new byte[] {(byte) 0x89, 'P', 'N', 'G'});
+
+        loadFiles(PLAIN.getBytes(UTF_8));
+        assertThat(loadedRows).isEqualTo(PLAIN_ROWS);
+    }
+
+    @Test
+    void readsEveryGzipMemberOrFails() throws Exception {
+        ByteArrayOutputStream members = new ByteArrayOutputStream();
+        members.write(compressBytes("~id\na\n".getBytes(UTF_8)));
+        int firstLength = members.size();
+        members.write(compressBytes("b\n".getBytes(UTF_8)));
+        byte[] file = members.toByteArray();
+
+        assertThat(loadFiles(file).vertexRowCount()).isEqualTo(2);
+        for (int length = firstLength + 1; length < file.length; length++) {
+            byte[] truncated = Arrays.copyOf(file, length);
+            assertThatThrownBy(() -> loadFiles(truncated), "length=%d", length).hasMessageContaining("cannot be read");
+        }
+        file[firstLength] = 0;
+        assertThatThrownBy(() -> loadFiles(file)).hasMessageContaining("cannot be read");
     }
 
     @Test
