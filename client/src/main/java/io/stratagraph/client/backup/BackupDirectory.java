@@ -1,24 +1,19 @@
 package io.stratagraph.client.backup;
 
+import io.stratagraph.client.snapshot.Checksums;
+import io.stratagraph.client.snapshot.OutputDirectory;
 import io.stratagraph.model.CommandException;
 import io.stratagraph.protocol.admin.Json;
 import io.stratagraph.protocol.backup.BackupMethods.ElementKind;
-import io.stratagraph.runtime.disk.DurableFiles;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.DigestInputStream;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The files of one backup: {@link BlockFile}s, a {@link BackupManifest}, and their checksums in the format of {@code
@@ -29,22 +24,22 @@ public record BackupDirectory(Path path) {
     private static final String MANIFEST_NAME = "manifest.json";
     private static final String CHECKSUMS_NAME = "SHA256SUMS";
 
-    Path getDataFile(ElementKind kind, int partition) {
-        return path.resolve(kind.getFileStem(partition) + ".gz");
+    static String getDataFileName(ElementKind kind, int partition) {
+        return kind.getFileStem(partition) + ".gz";
     }
 
-    /** Writes the manifest and the checksums. The data files must be durable. */
-    void complete(BackupManifest manifest) throws IOException {
-        Path manifestFile = path.resolve(MANIFEST_NAME);
-        Files.write(manifestFile, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(manifest));
-        List<Path> files = getDataFiles(manifest);
-        files.add(manifestFile);
-        DurableFiles.syncPath(manifestFile);
-        String checksums = files.parallelStream()
-                .map(file -> computeChecksumLine(file) + "\n")
-                .collect(Collectors.joining());
-        DurableFiles.replaceFile(path.resolve(CHECKSUMS_NAME), checksums.getBytes(StandardCharsets.UTF_8));
-        DurableFiles.syncPath(path.resolve(".."));
+    Path getDataFile(ElementKind kind, int partition) {
+        return path.resolve(getDataFileName(kind, partition));
+    }
+
+    /** Writes the manifest, and then its checksum after {@code dataChecksumLines}. */
+    static void complete(OutputDirectory output, BackupManifest manifest, Stream<String> dataChecksumLines)
+            throws IOException {
+        Path manifestFile = output.writeFile(
+                MANIFEST_NAME, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(manifest));
+        String checksums = Stream.concat(dataChecksumLines, Stream.of(Checksums.computeLine(manifestFile)))
+                .collect(Collectors.joining("\n", "", "\n"));
+        output.writeFile(CHECKSUMS_NAME, checksums.getBytes(StandardCharsets.UTF_8));
     }
 
     /** Checks every file against its checksum and returns the manifest, or throws what is wrong. */
@@ -72,12 +67,12 @@ public record BackupDirectory(Path path) {
 
     /** Identifies the content of a verified backup, wherever it has been copied. */
     public String computeDigest() {
-        return computeChecksum(path.resolve(CHECKSUMS_NAME));
+        return Checksums.computeChecksum(path.resolve(CHECKSUMS_NAME));
     }
 
     private void verifyFiles(List<Path> files, Set<String> checksumLines) {
         String problems = files.parallelStream()
-                .filter(file -> !Files.isRegularFile(file) || !checksumLines.contains(computeChecksumLine(file)))
+                .filter(file -> !Files.isRegularFile(file) || !checksumLines.contains(Checksums.computeLine(file)))
                 .map(file -> file.getFileName()
                         + (Files.isRegularFile(file) ? " does not match its checksum" : " is missing"))
                 .collect(Collectors.joining("; "));
@@ -94,21 +89,5 @@ public record BackupDirectory(Path path) {
             }
         }
         return files;
-    }
-
-    private static String computeChecksumLine(Path file) {
-        return computeChecksum(file) + "  " + file.getFileName();
-    }
-
-    private static String computeChecksum(Path file) {
-        try (InputStream input = Files.newInputStream(file)) {
-            MessageDigest digest = MessageDigest.getInstance("SHA-256");
-            new DigestInputStream(input, digest).transferTo(OutputStream.nullOutputStream());
-            return HexFormat.of().formatHex(digest.digest());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("The JDK lacks SHA-256", e);
-        }
     }
 }

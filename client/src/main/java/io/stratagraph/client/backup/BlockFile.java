@@ -1,10 +1,10 @@
 package io.stratagraph.client.backup;
 
-import io.stratagraph.client.snapshot.GzipFileStream;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.GZIPInputStream;
@@ -20,8 +20,8 @@ final class BlockFile {
     static final class Writer implements AutoCloseable {
         private final DataOutputStream output;
 
-        Writer(Path file) throws IOException {
-            output = new DataOutputStream(new GzipFileStream(file));
+        Writer(OutputStream gzipFile) {
+            output = new DataOutputStream(gzipFile);
         }
 
         void writeBlock(byte[] block) throws IOException {

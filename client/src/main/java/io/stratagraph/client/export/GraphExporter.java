@@ -1,7 +1,7 @@
 package io.stratagraph.client.export;
 
 import io.stratagraph.client.load.CsvOutput;
-import io.stratagraph.client.snapshot.ResumableOutput;
+import io.stratagraph.client.snapshot.OutputDirectory;
 import io.stratagraph.client.snapshot.SnapshotSource;
 import io.stratagraph.client.snapshot.VertexNumbering;
 import io.stratagraph.model.graph.EdgeRecord;
@@ -25,7 +25,7 @@ public record GraphExporter(List<String> vertexLabels, List<String> edgeLabels) 
         int writePage(Page page, CsvOutput files) throws IOException;
     }
 
-    public Summary writeFiles(SnapshotSource snapshot, ResumableOutput output)
+    public Summary writeFiles(SnapshotSource snapshot, OutputDirectory output)
             throws IOException, InterruptedException {
         long vertexCount = writeElements(
                 snapshot,
@@ -60,20 +60,21 @@ public record GraphExporter(List<String> vertexLabels, List<String> edgeLabels) 
 
     private static long writeElements(
             SnapshotSource snapshot,
-            ResumableOutput output,
+            OutputDirectory output,
             ElementKind kind,
             BackupMethods.Selection selection,
             PageWriter writer)
             throws IOException, InterruptedException {
         return output.writePartitions(snapshot, kind, (partition, reader) -> {
-            long rowCount = 0;
-            try (CsvOutput files =
-                    new CsvOutput(output.getDirectory(), kind.getFileStem(partition), kind == ElementKind.EDGES)) {
-                for (Page page : reader.readPages(selection)) {
-                    rowCount += writer.writePage(page, files);
-                }
-            }
-            return rowCount;
-        });
+                    long rowCount = 0;
+                    try (CsvOutput files =
+                            new CsvOutput(output, kind.getFileStem(partition), kind == ElementKind.EDGES)) {
+                        for (Page page : reader.readPages(selection)) {
+                            rowCount += writer.writePage(page, files);
+                        }
+                    }
+                    return rowCount;
+                })
+                .recordCount();
     }
 }

@@ -3,14 +3,11 @@ package io.stratagraph.client.load;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import de.siegmar.fastcsv.writer.QuoteStrategy;
-import io.stratagraph.client.snapshot.GzipFileStream;
+import io.stratagraph.client.snapshot.OutputDirectory;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.VertexRecord;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -21,23 +18,17 @@ import org.jspecify.annotations.Nullable;
  * a page that needs a new one starts the next file.
  */
 public final class CsvOutput implements Closeable {
-    private final Path directory;
+    private final OutputDirectory directory;
     private final String namePrefix;
     private final OutputLayout layout;
     private @Nullable CsvWriter file;
     private int fileCount;
     private int columnCount;
 
-    /** Deletes the files of an earlier output with the same {@code namePrefix}. */
-    public CsvOutput(Path directory, String namePrefix, boolean isEdgeFile) throws IOException {
+    public CsvOutput(OutputDirectory directory, String namePrefix, boolean isEdgeFile) {
         this.directory = directory;
         this.namePrefix = namePrefix;
         this.layout = new OutputLayout(isEdgeFile);
-        try (DirectoryStream<Path> earlierFiles = Files.newDirectoryStream(directory, namePrefix + "-*.csv.gz")) {
-            for (Path earlierFile : earlierFiles) {
-                Files.delete(earlierFile);
-            }
-        }
     }
 
     public void writeVertices(List<VertexRecord> vertices) throws IOException {
@@ -51,11 +42,11 @@ public final class CsvOutput implements Closeable {
     private void writeRows(List<@Nullable String[]> rows) throws IOException {
         if (file == null || columnCount < layout.getHeader().size()) {
             close();
-            Path path = directory.resolve(String.format(Locale.ROOT, "%s-%03d.csv.gz", namePrefix, fileCount++));
+            String name = String.format(Locale.ROOT, "%s-%03d.csv.gz", namePrefix, fileCount++);
             file = CsvWriter.builder()
                     .lineDelimiter(LineDelimiter.LF)
                     .quoteStrategy(new ExactQuoting())
-                    .build(new GzipFileStream(path));
+                    .build(directory.createGzipFile(name));
             file.writeRecord(layout.getHeader());
             columnCount = layout.getHeader().size();
         }
@@ -68,6 +59,7 @@ public final class CsvOutput implements Closeable {
     public void close() throws IOException {
         if (file != null) {
             file.close();
+            file = null;
         }
     }
 

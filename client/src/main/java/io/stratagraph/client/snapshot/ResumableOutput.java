@@ -4,24 +4,21 @@ import io.stratagraph.model.CommandException;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.protocol.backup.BackupMethods;
-import io.stratagraph.protocol.backup.BackupMethods.ElementKind;
 import io.stratagraph.protocol.backup.BackupMethods.Session;
-import io.stratagraph.runtime.disk.DurableFiles;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.List;
-import java.util.Locale;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 
 /**
- * A directory into which a job writes files for each partition. Until the job ends, its subdirectory {@value #STATE_DIRECTORY}
- * holds the snapshot's session and the record count of each finished partition, from which a later process can continue.
+ * A directory into which a job writes files for each partition. Until the job ends, its state directory holds the
+ * snapshot's session and the checksums of each finished partition, from which a later process can continue.
  */
 public final class ResumableOutput {
-    private static final String STATE_DIRECTORY = "UNFINISHED";
+
     private static final String JOB_FILE = "job";
     private static final Codec<JobState> STATE_CODEC =
             Codecs.forType(JobState.class).withFormatVersion("job state", 1);
@@ -31,7 +28,7 @@ public final class ResumableOutput {
 
     /** Writes all files of a job. */
     public interface Job<R> {
-        R writeFiles(ClusterSnapshot snapshot, ResumableOutput output) throws IOException, InterruptedException;
+        R writeFiles(ClusterSnapshot snapshot, OutputDirectory output) throws IOException, InterruptedException;
     }
 
     private final Path directory;
@@ -39,11 +36,7 @@ public final class ResumableOutput {
 
     public ResumableOutput(Path directory) {
         this.directory = directory;
-        this.stateDirectory = directory.resolve(STATE_DIRECTORY);
-    }
-
-    public Path getDirectory() {
-        return directory;
+        this.stateDirectory = directory.resolve(OutputDirectory.STATE_DIRECTORY);
     }
 
     public boolean isUnfinished() {
@@ -59,16 +52,8 @@ public final class ResumableOutput {
         try (ClusterSnapshot snapshot = resumes
                 ? new ClusterSnapshot(connection, readSession(description))
                 : ClusterSnapshot.pinSnapshot(connection)) {
-            Files.createDirectories(stateDirectory);
-            DurableFiles.replaceFile(
-                    stateDirectory.resolve(JOB_FILE),
-                    STATE_CODEC.toBytes(new JobState(description, snapshot.getSession())));
-            snapshot.setRetainsPins(true);
-            R result = job.writeFiles(snapshot, this);
-            snapshot.setRetainsPins(false);
-            PathUtils.deleteDirectory(stateDirectory);
-            DurableFiles.syncPath(directory);
-            return result;
+            snapshot.setRetainsPins(resumes);
+            return writeFiles(resumes ? new OutputDirectory(directory) : createState(), snapshot, description, job);
         } catch (CommandException e) {
             if (!isUnfinished()) {
                 throw e;
@@ -77,25 +62,44 @@ public final class ResumableOutput {
         }
     }
 
-    /**
-     * Runs {@code writer} for each partition that is not finished, and returns the record count of all partitions.
-     *
-     * @param writer returns its record count once its files are durable
-     */
-    public long writePartitions(SnapshotSource snapshot, ElementKind kind, SnapshotSource.PartitionTask<Long> writer)
+    private <R> R writeFiles(OutputDirectory output, ClusterSnapshot snapshot, String description, Job<R> job)
             throws IOException, InterruptedException {
-        String kindName = kind.name().toLowerCase(Locale.ROOT);
-        List<Long> recordCounts = snapshot.scanPartitions("Saving " + kindName, (partition, reader) -> {
-            Path countFile = stateDirectory.resolve(kind.getFileStem(partition));
-            if (Files.exists(countFile)) {
-                return Long.valueOf(Files.readString(countFile));
+        R result;
+        try {
+            output.writeFile(
+                    OutputDirectory.STATE_DIRECTORY + "/" + JOB_FILE,
+                    STATE_CODEC.toBytes(new JobState(description, snapshot.getSession())));
+            snapshot.setRetainsPins(true);
+            result = job.writeFiles(snapshot, output);
+        } catch (IOException | UncheckedIOException | CommandException e) {
+            if (output.isRevoked()) {
+                throw new CommandException(
+                        "Another command has resumed this job, or directory=%s was deleted".formatted(directory), e);
             }
-            Long recordCount = writer.processPartition(partition, reader);
-            DurableFiles.syncPath(directory);
-            DurableFiles.replaceFile(countFile, recordCount.toString().getBytes(StandardCharsets.UTF_8));
-            return recordCount;
-        });
-        return recordCounts.stream().mapToLong(Long::longValue).sum();
+            throw e;
+        }
+        output.deleteState();
+        snapshot.setRetainsPins(false);
+        return result;
+    }
+
+    /** Another command may have used the directory while this one pinned its snapshot. */
+    private OutputDirectory createState() throws IOException {
+        Files.createDirectory(stateDirectory);
+        try (Stream<Path> entries = Files.list(directory)) {
+            if (entries.count() > 1) {
+                Files.delete(stateDirectory);
+                throw createNotEmptyError();
+            }
+        }
+        return new OutputDirectory(directory);
+    }
+
+    private CommandException createNotEmptyError() {
+        return new CommandException(
+                isUnfinished()
+                        ? describeUnfinishedJob()
+                        : "directory=%s is not empty; name a new one".formatted(directory));
     }
 
     /** Creates the directory, readable only by its owner, or accepts an existing empty one. */
@@ -110,10 +114,7 @@ public final class ResumableOutput {
             throw new CommandException("directory=%s is a file".formatted(directory));
         }
         if (!PathUtils.isEmptyDirectory(directory)) {
-            throw new CommandException(
-                    isUnfinished()
-                            ? describeUnfinishedJob()
-                            : "directory=%s is not empty; name a new one".formatted(directory));
+            throw createNotEmptyError();
         }
     }
 

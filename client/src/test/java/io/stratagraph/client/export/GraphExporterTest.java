@@ -9,7 +9,7 @@ import io.stratagraph.client.load.CsvOptions;
 import io.stratagraph.client.load.CsvOutput;
 import io.stratagraph.client.load.ProgressBar;
 import io.stratagraph.client.snapshot.MemorySnapshot;
-import io.stratagraph.client.snapshot.ResumableOutput;
+import io.stratagraph.client.snapshot.OutputDirectory;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.PropertyValue;
@@ -77,7 +77,7 @@ class GraphExporterTest {
 
     @Test
     void usesOnlyNeptunesColumnsForWhatTheyCanHold(@TempDir Path directory) throws IOException {
-        try (CsvOutput files = new CsvOutput(directory, "vertices", false)) {
+        try (CsvOutput files = new CsvOutput(startOutput(directory), "vertices", false)) {
             files.writeVertices(List.of(
                     new VertexRecord(ElementId.of("a"), "account", Map.of("note", List.of(PropertyValue.of("=1+1")))),
                     new VertexRecord(
@@ -90,15 +90,20 @@ class GraphExporterTest {
         }
     }
 
+    private static OutputDirectory startOutput(Path directory) throws IOException {
+        Files.createDirectory(directory.resolve("UNFINISHED"));
+        return new OutputDirectory(directory);
+    }
+
     private static void assertRoundTrip(GraphExporter exporter, MemorySnapshot graph, MemorySnapshot expected)
             throws Exception {
         Path directory = Files.createTempDirectory("export");
         try {
-            Path stateDirectory = Files.createDirectory(directory.resolve("UNFINISHED"));
-            assertThat(exporter.writeFiles(graph, new ResumableOutput(directory)))
+            OutputDirectory output = startOutput(directory);
+            assertThat(exporter.writeFiles(graph, output))
                     .isEqualTo(new GraphExporter.Summary(
                             expected.vertices().size(), expected.edges().size()));
-            PathUtils.deleteDirectory(stateDirectory);
+            output.deleteState();
             MemorySnapshot loaded = loadDirectory(directory);
             assertThat(loaded.vertices()).containsExactlyInAnyOrderElementsOf(expected.vertices());
             assertThat(loaded.edges()).containsExactlyInAnyOrderElementsOf(expected.edges());

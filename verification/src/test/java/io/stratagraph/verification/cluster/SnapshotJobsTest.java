@@ -11,6 +11,8 @@ import io.stratagraph.bench.data.VertexKind;
 import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.client.AdminClient;
 import io.stratagraph.client.FrontServers;
+import io.stratagraph.client.backup.BackupDirectory;
+import io.stratagraph.client.backup.BackupWriter;
 import io.stratagraph.client.components.ComponentFinder;
 import io.stratagraph.client.components.Components;
 import io.stratagraph.client.export.GraphExporter;
@@ -25,6 +27,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.OffsetDateTime;
@@ -36,6 +39,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.commons.io.file.PathUtils;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
 import org.apache.tinkerpop.gremlin.structure.T;
@@ -48,6 +52,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the jobs that read the whole graph against one cluster. The last test kills some of its nodes. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -155,15 +161,52 @@ class SnapshotJobsTest {
         assertThat(g.V("dropped").toList()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    @Order(2)
+    void aStalledJobChangesNothingAfterItsBackupWasResumedOrReplaced(boolean resumes, @TempDir Path parent)
+            throws IOException {
+        Path backup = parent.resolve("backup");
+
+        assertThatThrownBy(() -> new ResumableOutput(backup)
+                        .runJob(openConnection(), "backup create", false, (snapshot, output) -> {
+                            if (!resumes) {
+                                PathUtils.deleteDirectory(backup);
+                            }
+                            cluster.runSuccessfully("backup", "create", "--resume=" + resumes, backup.toString());
+                            return BackupWriter.writeBackup(snapshot, output);
+                        }))
+                .hasMessageStartingWith("Another command has resumed this job");
+        assertThat(new BackupDirectory(backup).verify().vertexCount()).isPositive();
+    }
+
+    @Test
+    @Order(2)
+    void resumingRewritesTheFinishedFilesThatWereDamaged(@TempDir Path export) throws IOException {
+        assertThatThrownBy(() -> new ResumableOutput(export)
+                        .runJob(
+                                openConnection(),
+                                "export --vertex-labels [] --edge-labels []",
+                                false,
+                                (snapshot, output) -> new GraphExporter(List.of(), List.of())
+                                        .writeFiles(failAfterFirstScan(snapshot), output)))
+                .hasMessageContaining("--resume");
+        Path truncated = export.resolve("vertices-00000-000.csv.gz");
+        Path deleted = export.resolve("vertices-00001-000.csv.gz");
+        Files.write(truncated, new byte[0]);
+        Files.delete(deleted);
+
+        cluster.runSuccessfully("export", "--resume", export.toString());
+        assertThat(truncated).isNotEmptyFile();
+        assertThat(deleted).isNotEmptyFile();
+    }
+
     @Test
     @Order(3)
     void jobsKeepTheirSnapshotAcrossWritesKilledNodesAndAnInterruption() throws Exception {
         Set<Object> expectedGraph = describeGraph(g);
         Path export = directory.resolve("export");
-        ClusterSnapshot.Connection connection = new ClusterSnapshot.Connection(
-                new FrontServers(ServerDiscovery.discoverServers(new AdminClient(cluster.getEndpoint(0)), _ -> {})),
-                0,
-                _ -> {});
+        ClusterSnapshot.Connection connection = openConnection();
         ComponentFinder.Options options = new ComponentFinder.Options(LINKS, 5, 2, null);
         assertThatThrownBy(() -> new ResumableOutput(export)
                         .runJob(connection, "export --vertex-labels [] --edge-labels []", false, (snapshot, output) -> {
@@ -197,6 +240,13 @@ class SnapshotJobsTest {
                     .as("The loaded graph equals the snapshot")
                     .isTrue();
         }
+    }
+
+    private static ClusterSnapshot.Connection openConnection() {
+        return new ClusterSnapshot.Connection(
+                new FrontServers(ServerDiscovery.discoverServers(new AdminClient(cluster.getEndpoint(0)), _ -> {})),
+                0,
+                _ -> {});
     }
 
     /** Returns the printed component of each id, which must equal the stored one. */
