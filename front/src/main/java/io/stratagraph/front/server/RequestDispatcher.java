@@ -244,7 +244,13 @@ public final class RequestDispatcher {
                 login,
                 compiler,
                 responder,
-                session == null ? listener::accept : error -> refuseInSession(session, compiler, error, listener));
+                error -> {
+                    if (session == null) {
+                        listener.accept(error);
+                    } else {
+                        refuseInSession(session, compiler, error, listener);
+                    }
+                });
         if (request == null) {
             return;
         }

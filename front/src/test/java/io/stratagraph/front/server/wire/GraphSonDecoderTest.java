@@ -18,8 +18,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class GraphSonDecoderTest {
-    private static final String MESSAGE =
-            "{\"requestId\":\"12345678-1234-1234-1234-123456789abc\",\"op\":\"eval\",\"args\":{\"x\":%s}}";
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '\'', textBlock = """
@@ -112,7 +110,9 @@ class GraphSonDecoderTest {
 
     private static Object decodeValue(String json) {
         return GraphSonFormat.TYPED
-                .decodeRequest(encodeText(MESSAGE.formatted(json)))
+                .decodeRequest(encodeText(
+                        "{\"requestId\":\"12345678-1234-1234-1234-123456789abc\",\"op\":\"eval\",\"args\":{\"x\":%s}}"
+                                .formatted(json)))
                 .arguments()
                 .get("x");
     }
