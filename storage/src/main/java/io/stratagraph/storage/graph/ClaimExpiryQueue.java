@@ -62,13 +62,14 @@ final class ClaimExpiryQueue {
         if (load == null) {
             KeyRange range = new KeyRange(endKey, spaceEndKey);
             load = store.scanAsync(range, Long.MAX_VALUE, WorkClass.COMMIT, null, view -> readKeys(view, range))
-                    .thenAccept(loadedKeys -> {
+                    .handle((loadedKeys, error) -> {
                         load = null;
-                        if (Arrays.equals(endKey, range.fromKey())) {
+                        if (error == null && Arrays.equals(endKey, range.fromKey())) {
                             addLoadedKeys(loadedKeys);
                             concurrentChanges.forEach(this::updateLoadedKeys);
                         }
                         concurrentChanges.clear();
+                        return null;
                     });
         }
         return load;
