@@ -183,16 +183,16 @@ final class AuditReader {
         Set<String> propertyKeys = edge.properties().keySet();
         return names.mayBeStored(edge.key().label())
                 && propertyKeys.stream().allMatch(names::mayBeStored)
-                && (containsHalf(half, edge, null)
-                        || propertyKeys.stream().anyMatch(key -> containsHalf(half, edge, key)));
+                && EdgeFormat.listOrderProperties(edge).stream().anyMatch(key -> containsHalf(half, edge, key));
     }
 
     private boolean containsHalf(Direction half, EdgeRecord edge, @Nullable String orderProperty) {
-        StoredEntry expected = format.encode(half, edge, orderProperty);
-        byte[] value = snapshot.getValue(expected.key());
+        byte[] key = format.encodeKey(half, edge, orderProperty);
+        byte[] value = snapshot.getValue(key);
         return value != null
-                && (Arrays.equals(value, expected.value())
-                        || GraphAuditMethods.haveSameProperties(edge, format.decode(expected.key(), value)));
+                && (Arrays.equals(
+                                value, format.encode(half, edge, orderProperty).value())
+                        || GraphAuditMethods.haveSameProperties(edge, format.decode(key, value)));
     }
 
     private Records getHalves(GraphAuditMethods.GetHalves lookup) {

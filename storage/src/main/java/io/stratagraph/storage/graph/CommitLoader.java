@@ -9,6 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Loads what validating and applying mutations reads, so that neither blocks the loop. */
 final class CommitLoader {
+    /** The possible keys of removed edges can be far larger than the commit. Applying it reads those beyond this size itself. */
+    private static final long MAX_EDGE_KEY_BYTES = 32 << 20;
+
+    private static final int BYTES_PER_LOAD = 200;
+
     private final VersionedStore store;
     private final KeyLayout layout;
     private final VertexTable vertices;
@@ -49,13 +54,16 @@ final class CommitLoader {
         }
         LoadedKeys keys = store.createLoadedKeys();
         addRows(keys, mutations, false);
+        long edgeKeyBytes = 0;
         for (Mutation mutation : mutations) {
             byte[] claimKey = findReplacedClaim(mutation);
             if (claimKey != null) {
                 keys.addKey(UnitKind.VALUE, claimKey, WorkClass.COMMIT);
-            } else if (mutation instanceof Mutation.RemoveEdge removal) {
-                edges.findTestedEntries(removal)
-                        .forEach(entry -> keys.addKey(UnitKind.EDGE, entry.key(), WorkClass.COMMIT));
+            } else if (mutation instanceof Mutation.RemoveEdge removal && edgeKeyBytes < MAX_EDGE_KEY_BYTES) {
+                for (byte[] key : edges.findTestedKeys(removal)) {
+                    keys.addKey(UnitKind.EDGE, key, WorkClass.COMMIT);
+                    edgeKeyBytes += key.length + BYTES_PER_LOAD;
+                }
             }
         }
         return keys;
@@ -83,7 +91,7 @@ final class CommitLoader {
 
     private boolean canApplyFromCache(Mutation mutation) {
         if (mutation instanceof Mutation.RemoveEdge removal) {
-            return edges.findTestedEntries(removal).isEmpty();
+            return edges.findTestedKeys(removal).isEmpty();
         }
         byte[] claimKey = findReplacedClaim(mutation);
         return claimKey != null

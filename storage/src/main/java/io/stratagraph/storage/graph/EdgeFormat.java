@@ -7,8 +7,10 @@ import io.stratagraph.model.codec.typed.ValueCodec;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -41,6 +43,31 @@ final class EdgeFormat {
 
     /** Encodes one half of {@code edge} for a label that is sorted by {@code orderProperty}, or unsorted if null. */
     StoredEntry encode(Direction half, EdgeRecord edge, @Nullable String orderProperty) {
+        byte[] key = encodeKey(half, edge, orderProperty);
+        ByteWriter writer = new ByteWriter();
+        for (Map.Entry<String, Object> property : edge.properties().entrySet()) {
+            if (!property.getKey().equals(orderProperty) || OrderType.of(property.getValue()) == OrderType.NONE) {
+                writer.writeRaw(names.intern(property.getKey()));
+                ValueCodec.INSTANCE.encode(writer, property.getValue());
+            }
+        }
+        return new StoredEntry(key, writer.toByteArray());
+    }
+
+    /** Returns the order properties that give {@code edge} distinct keys: null, and those of its own that can be sorted. */
+    static List<@Nullable String> listOrderProperties(EdgeRecord edge) {
+        List<@Nullable String> orderProperties = new ArrayList<>();
+        orderProperties.add(null);
+        edge.properties().forEach((name, value) -> {
+            if (OrderType.of(value) != OrderType.NONE) {
+                orderProperties.add(name);
+            }
+        });
+        return orderProperties;
+    }
+
+    /** Returns only the key of {@link #encode}. */
+    byte[] encodeKey(Direction half, EdgeRecord edge, @Nullable String orderProperty) {
         EdgeKey edgeKey = edge.key();
         Object orderValue = orderProperty == null ? null : edge.properties().get(orderProperty);
         OrderType orderType = OrderType.of(orderValue);
@@ -57,15 +84,7 @@ final class EdgeFormat {
         if (edgeKey.supplied()) {
             writer.writeByte(SUPPLIED_ID);
         }
-        byte[] key = writer.toByteArray();
-        writer.truncate(0);
-        for (Map.Entry<String, Object> property : edge.properties().entrySet()) {
-            if (orderType == OrderType.NONE || !property.getKey().equals(orderProperty)) {
-                writer.writeRaw(names.intern(property.getKey()));
-                ValueCodec.INSTANCE.encode(writer, property.getValue());
-            }
-        }
-        return new StoredEntry(key, writer.toByteArray());
+        return writer.toByteArray();
     }
 
     /** Decodes an edge with all of its properties. */

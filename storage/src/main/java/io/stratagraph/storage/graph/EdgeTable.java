@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * of the degree. Only a removal during a migration must look for the half's key.
  */
 final class EdgeTable {
+    private static final int MAX_PRELOADED_KEY_COUNT = 256;
 
     private final VersionedStore store;
     private final KeyLayout layout;
@@ -73,11 +74,14 @@ final class EdgeTable {
         return mayBeStored(edge) ? encodeInCurrentLayout(half, edge) : null;
     }
 
-    /** Returns the entries whose existence applying {@code removal} tests. Changes nothing. */
-    List<StoredEntry> findTestedEntries(Mutation.RemoveEdge removal) {
+    /** Returns the first of the keys whose existence applying {@code removal} tests. Changes nothing. */
+    List<byte[]> findTestedKeys(Mutation.RemoveEdge removal) {
         EdgeRecord edge = removal.edge();
         return edgeLayouts.isMigrating(edge.key().label()) && mayBeStored(edge)
-                ? encodeInAllLayouts(removal.half(), edge)
+                ? EdgeFormat.listOrderProperties(edge).stream()
+                        .limit(MAX_PRELOADED_KEY_COUNT)
+                        .map(orderProperty -> format.encodeKey(removal.half(), edge, orderProperty))
+                        .toList()
                 : List.of();
     }
 
@@ -169,19 +173,14 @@ final class EdgeTable {
         return format.encode(half, edge, edgeLayouts.getOrderProperty(edge.key().label()));
     }
 
-    private @Nullable StoredEntry findInAnyLayout(Direction half, EdgeRecord edge) {
-        return encodeInAllLayouts(half, edge).stream()
-                .filter(entry -> store.containsEdge(entry.key()))
-                .findFirst()
-                .orElse(null);
-    }
-
     /** An earlier layout can only have sorted the edge by one of its own properties, or not at all. */
-    private List<StoredEntry> encodeInAllLayouts(Direction half, EdgeRecord edge) {
-        List<StoredEntry> entries = new ArrayList<>();
-        entries.add(format.encode(half, edge, null));
-        edge.properties().keySet().forEach(orderProperty -> entries.add(format.encode(half, edge, orderProperty)));
-        return entries;
+    private @Nullable StoredEntry findInAnyLayout(Direction half, EdgeRecord edge) {
+        for (String orderProperty : EdgeFormat.listOrderProperties(edge)) {
+            if (store.containsEdge(format.encodeKey(half, edge, orderProperty))) {
+                return format.encode(half, edge, orderProperty);
+            }
+        }
+        return null;
     }
 
     private void insert(StoredEntry entry, long timestamp) {
