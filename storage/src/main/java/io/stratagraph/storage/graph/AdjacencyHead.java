@@ -14,8 +14,16 @@ import org.jspecify.annotations.Nullable;
  * <p>A list is {@code list key | count << 1 | complete | entries}, and an entry is {@code rest of the key | value};
  * every byte string has a length prefix. Invariants: every stored list is present; the entries of a list are a prefix
  * of its stored entries, and all of them if it is complete; a complete list is not empty.
+ *
+ * <p>A head that would exceed {@link #MAX_BYTES} is {@link #OVERSIZED} instead, and its lists are found on disk.
  */
 final class AdjacencyHead {
+    /** About the largest value of the cache. */
+    static final int MAX_BYTES = 128 << 10;
+
+    /** Shorter than any list. A cursor over it has no lists, and no write changes it. */
+    static final Slice OVERSIZED = Slice.of(new byte[] {0});
+
     /** How much of a list is loaded. Additions may exceed this by a quarter, so that few of them have to cut the list. */
     record Limits(int entryCount, int byteCount) {
         /** For the cache entry of a single list. */
@@ -40,7 +48,11 @@ final class AdjacencyHead {
     private int entriesOffset;
 
     AdjacencyHead(Slice head) {
-        reader = head.newReader();
+        reader = (isOversized(head) ? Slice.EMPTY : head).newReader();
+    }
+
+    static boolean isOversized(Slice head) {
+        return head.length() == OVERSIZED.length();
     }
 
     boolean nextList() {
@@ -140,6 +152,13 @@ final class AdjacencyHead {
      */
     static boolean applyChange(
             ByteWriter output, UnitKind kind, Slice head, byte[] key, int unitLength, byte @Nullable [] value) {
+        if (isOversized(head)) {
+            return false;
+        }
+        if (head.length() > MAX_BYTES) {
+            OVERSIZED.writeTo(output);
+            return true;
+        }
         int listEnd = EdgeFormat.getListEnd(key, unitLength);
         Slice listKey = new Slice(key, unitLength, listEnd - unitLength);
         Slice entryKey = Slice.of(key).skip(listEnd);

@@ -54,18 +54,26 @@ final class AdjacencyHeadLoader {
 
     /**
      * Consumes the next keys of {@code unitKey} and returns their head. A list that the head does not hold in full is added to
-     * {@code separateLists}, with its prefix, if {@code isRequested} accepts its list key.
+     * {@code separateLists}, with its prefix, if {@code isRequested} accepts its list key and those are still small.
      */
     byte[] loadHead(byte[] unitKey, Predicate<Slice> isRequested, List<StoredEntry> separateLists) {
         head.truncate(0);
+        long separateBytes = 0;
         while (key != null && KeyLayout.startsWith(key, unitKey)) {
+            if (head.getSize() > AdjacencyHead.MAX_BYTES) {
+                seek(KeyPrefixes.getPrefixEnd(unitKey));
+                return AdjacencyHead.OVERSIZED.toByteArray();
+            }
             byte[] listPrefix = Arrays.copyOf(key, EdgeFormat.getListEnd(key, unitKey.length));
             Slice listKey = Slice.of(listPrefix).skip(unitKey.length);
-            UnitKind kind = isRequested.test(listKey) ? UnitKind.LIST : UnitKind.HEAD;
+            UnitKind kind = separateBytes < AdjacencyHead.MAX_BYTES && isRequested.test(listKey)
+                    ? UnitKind.LIST
+                    : UnitKind.HEAD;
             readEntries(listPrefix, AdjacencyHead.Limits.of(kind, listKey));
             if (!AdjacencyHead.writeList(head, UnitKind.HEAD, listKey, entryCount, isComplete, Slice.of(entries))
                     && kind == UnitKind.LIST) {
                 separateLists.add(new StoredEntry(listPrefix, encodeList(listKey)));
+                separateBytes += separateLists.getLast().value().length;
             }
         }
         return head.toByteArray();

@@ -133,6 +133,11 @@ final class AdjacencyReader {
             if (head == null) {
                 return Outcome.NEEDS_LOAD;
             }
+            if (AdjacencyHead.isOversized(head)) {
+                expandedHead.truncate(0);
+                head.writeTo(expandedHead);
+                return Outcome.NEEDS_SCAN;
+            }
             boolean mayHaveChange = units.mayHaveChangeAfter(key, timestamp);
             if (isPlain
                     && !hasUnappliedEdges(units, key, progress)

@@ -3,6 +3,7 @@ package io.stratagraph.storage.graph;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.query.AdjacencyPage;
 import io.stratagraph.model.query.AdjacencyQuery;
@@ -102,7 +103,11 @@ final class AdjacencyScan {
 
     private boolean mayMergeLists() {
         PropertyOrder order = query.order();
-        if (order == null || neighbor != null || start.scannedKey().length > 0 || query.limit() == 0) {
+        if (order == null
+                || neighbor != null
+                || start.scannedKey().length > 0
+                || query.limit() == 0
+                || !snapshot.knowsLists()) {
             return false;
         }
         for (EdgeList list : snapshot.getLists()) {
@@ -157,6 +162,9 @@ final class AdjacencyScan {
 
     /** Returns false if the budget ran out first. */
     private boolean runPass() {
+        if (!snapshot.knowsLists()) {
+            return runPassWithoutLists();
+        }
         for (EdgeList list : snapshot.getLists()) {
             if (getReturnedCount() >= query.limit()) {
                 break;
@@ -169,6 +177,53 @@ final class AdjacencyScan {
             }
         }
         return true;
+    }
+
+    /** Visits the keys in the order of {@link #runPass}, so either accepts the other's cursor. */
+    private boolean runPassWithoutLists() {
+        byte[] nextKey = start.scannedKey();
+        if (nextKey.length > 0) {
+            EdgeList resumed = snapshot.describeList(nextKey);
+            if (!scanList(resumed, true)) {
+                return false;
+            }
+            nextKey = KeyPrefixes.getPrefixEnd(resumed.prefix());
+        }
+        for (KeyRange range : snapshot.listLabelRanges()) {
+            nextKey = KeyLayout.max(nextKey, range.fromKey());
+            while (range.containsKey(nextKey) && getReturnedCount() < query.limit()) {
+                nextKey = scanNextLists(new KeyRange(nextKey, range.toKey()));
+                if (nextKey == null) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    /**
+     * Scans {@code range} through its first list that is sorted or selected by label, for which a cursor of its own may skip
+     * entries. Returns the key at which to continue, or null if the budget ran out.
+     */
+    private byte @Nullable [] scanNextLists(KeyRange range) {
+        orderProperty = null;
+        listFinished = false;
+        try (EntryCursor cursor = snapshot.scanKeys(range)) {
+            while (cursor.next()) {
+                EdgeList list = snapshot.describeList(cursor.getKey());
+                if (list.orderType() != OrderType.NONE || !query.labels().isEmpty()) {
+                    return scanList(list, false) ? KeyPrefixes.getPrefixEnd(list.prefix()) : null;
+                }
+                examineEntry(list, cursor, false);
+                if (listFinished) {
+                    break;
+                }
+                if (budget <= 0) {
+                    return null;
+                }
+            }
+        }
+        return range.toKey();
     }
 
     private boolean scanList(EdgeList list, boolean resumesList) {
@@ -245,13 +300,7 @@ final class AdjacencyScan {
         }
         try (EntryCursor cursor = snapshot.scan(list, range, reverse)) {
             while (cursor.next()) {
-                scannedKey = cursor.getKey();
-                budget--;
-                if (query.order() == null) {
-                    streamEdge(list, scannedKey, cursor);
-                } else {
-                    examineOrdered(list, cursor, sorted);
-                }
+                examineEntry(list, cursor, sorted);
                 if (listFinished) {
                     return true;
                 }
@@ -261,6 +310,16 @@ final class AdjacencyScan {
             }
         }
         return true;
+    }
+
+    private void examineEntry(EdgeList list, EntryCursor cursor, boolean sorted) {
+        scannedKey = cursor.getKey();
+        budget--;
+        if (query.order() == null) {
+            streamEdge(list, scannedKey, cursor);
+        } else {
+            examineOrdered(list, cursor, sorted);
+        }
     }
 
     /** Decodes only what the filters and the output use. */
@@ -342,13 +401,10 @@ final class AdjacencyScan {
     }
 
     private void addToPage(StoredEntry entry) {
-        for (EdgeList list : snapshot.getLists()) {
-            if (KeyLayout.startsWith(entry.key(), list.prefix())) {
-                ByteReader entryKey = list.readEntryKey(entry.key());
-                Object orderValue = list.orderType().decode(entryKey);
-                page.addEdge(list, entry.key(), entry.value(), orderValue, entryKey.getPosition());
-            }
-        }
+        EdgeList list = snapshot.describeList(entry.key());
+        ByteReader entryKey = list.readEntryKey(entry.key());
+        Object orderValue = list.orderType().decode(entryKey);
+        page.addEdge(list, entry.key(), entry.value(), orderValue, entryKey.getPosition());
     }
 
     private int getReturnedCount() {
