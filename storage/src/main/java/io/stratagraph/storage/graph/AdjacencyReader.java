@@ -101,12 +101,12 @@ final class AdjacencyReader {
                 unitKey, labels, timestamp, change -> lastKey == null || change.compareKey(lastKey) <= 0);
     }
 
-    private AdjacencyCursor decodeCursor(byte[] unitKey, byte @Nullable [] cursor) {
+    private AdjacencyCursor decodeCursor(byte[] unitKey, long timestamp, byte @Nullable [] cursor) {
         if (cursor == null) {
             return AdjacencyCursor.START;
         }
         AdjacencyCursor decoded = AdjacencyCursor.CODEC.fromBytes(cursor);
-        edgeLayouts.checkEpoch(unitKey, decoded.epoch());
+        edgeLayouts.checkEpoch(unitKey, timestamp, decoded.epoch());
         return decoded;
     }
 
@@ -154,11 +154,11 @@ final class AdjacencyReader {
         }
 
         @Override
-        Function<StoreView, byte[]> createScan(ProbedUnits units, int key, ReadProgress progress) {
+        Function<StoreView, byte[]> createScan(ProbedUnits units, int key, long timestamp, ReadProgress progress) {
             byte[] unitKey = units.createUnitKey(key);
             Slice lists = Slice.of(expandedHead.toByteArray());
-            AdjacencyCursor start = decodeCursor(unitKey, cursor);
-            long epoch = edgeLayouts.getEpoch(unitKey);
+            AdjacencyCursor start = decodeCursor(unitKey, timestamp, cursor);
+            long epoch = edgeLayouts.getEpoch(unitKey, timestamp);
             EdgeFormat sharedFormat = new EdgeFormat(layout, names.getReadOnlyCopy());
             KeyRange range =
                     KeyRange.ofPrefix(labels.length == 1 ? KeyLayout.concatenate(unitKey, labels[0]) : unitKey);
@@ -193,7 +193,7 @@ final class AdjacencyReader {
             byte[] page = store.tryScanEdgesInline(
                     units.getHeader(key),
                     timestamp,
-                    view -> createScan(units, key, progress).apply(view));
+                    view -> createScan(units, key, timestamp, progress).apply(view));
             if (page != null) {
                 output.writeRaw(page);
             }
@@ -243,9 +243,9 @@ final class AdjacencyReader {
             AdjacencySnapshot snapshot = new AdjacencySnapshot(unitKey, lists, labels, OverlayEntries.of(undone), null);
             int budget = progress.getVertexBudget();
             int pageOffset = output.getSize();
-            AdjacencyScan scan =
-                    new AdjacencyScan(query, format, snapshot, decodeCursor(unitKey, cursor), budget, output);
-            scan.writePage(edgeLayouts.getEpoch(unitKey));
+            AdjacencyScan scan = new AdjacencyScan(
+                    query, format, snapshot, decodeCursor(unitKey, timestamp, cursor), budget, output);
+            scan.writePage(edgeLayouts.getEpoch(unitKey, timestamp));
             int examinedCount = budget - scan.getRemainingBudget();
             progress.workUnits += examinedCount + undone.size();
             if (snapshot.needsDisk()) {

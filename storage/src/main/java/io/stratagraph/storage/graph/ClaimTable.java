@@ -82,7 +82,7 @@ final class ClaimTable {
             }
 
             @Override
-            Function<StoreView, byte[]> createScan(ProbedUnits units, int key, ReadProgress progress) {
+            Function<StoreView, byte[]> createScan(ProbedUnits units, int key, long timestamp, ReadProgress progress) {
                 byte[] claimKey = units.createUnitKey(key);
                 return view -> {
                     ByteWriter output = new ByteWriter();

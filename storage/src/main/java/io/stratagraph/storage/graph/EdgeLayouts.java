@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * EdgeOrderMigration} has yet to move.
  *
  * <p>Each replica migrates at its own pace. A page cursor is a position in the stored order, so it carries an
- * <b>epoch</b> and is refused if edges may have moved across it, or if another migrating replica issued it.
+ * <b>epoch</b> and is refused if edges may have moved across it, or if another migrating replica issued it. An edge that is
+ * removed before its move stays in its old list for earlier snapshots, so replicas agree only on snapshots after their migrations.
  */
 final class EdgeLayouts {
     /**
@@ -35,6 +36,9 @@ final class EdgeLayouts {
     private final Map<String, String> orderProperties = new HashMap<>();
     private final Map<Integer, Long> moveCountsByBucket = new HashMap<>();
     private State state;
+
+    /** The highest commit timestamp when the last migration ended. A restart refuses all earlier snapshots. */
+    private long migratedTimestamp;
 
     /** {@code instanceEpoch} is random; {@code onChange} stores a new state. */
     EdgeLayouts(KeyLayout layout, State state, long instanceEpoch, Consumer<State> onChange) {
@@ -79,31 +83,35 @@ final class EdgeLayouts {
         moveCountsByBucket.merge(layout.getBucket(edgeKey), 1L, Long::sum);
     }
 
-    void finishMigration() {
+    void finishMigration(long maxTimestamp) {
+        migratedTimestamp = maxTimestamp;
         state = new State(state.changeCount, state.orders, List.of());
         onChange.accept(state);
         moveCountsByBucket.clear();
     }
 
-    /** Returns the epoch for a cursor within the unit of {@code key}. */
-    long getEpoch(byte[] key) {
-        return isMigrating()
-                ? instanceEpoch + (state.changeCount << 40) + moveCountsByBucket.getOrDefault(layout.getBucket(key), 0L)
-                : state.changeCount;
+    /** Returns the epoch for a cursor within the unit of {@code key}, in the snapshot at {@code timestamp}. */
+    long getEpoch(byte[] key, long timestamp) {
+        long localEpoch = instanceEpoch + (state.changeCount << 40);
+        if (isMigrating()) {
+            return localEpoch + moveCountsByBucket.getOrDefault(layout.getBucket(key), 0L);
+        }
+        return timestamp < migratedTimestamp ? localEpoch - 1 : state.changeCount;
     }
 
     /** Returns the current {@link #getEpoch} for any thread. */
-    ToLongFunction<byte[]> copyEpochs() {
+    ToLongFunction<byte[]> copyEpochs(long timestamp) {
         EdgeLayouts copy = new EdgeLayouts(layout, state, instanceEpoch, onChange);
         copy.moveCountsByBucket.putAll(moveCountsByBucket);
-        return copy::getEpoch;
+        copy.migratedTimestamp = migratedTimestamp;
+        return key -> copy.getEpoch(key, timestamp);
     }
 
-    void checkEpoch(byte[] key, long cursorEpoch) {
-        if (cursorEpoch != getEpoch(key)) {
+    void checkEpoch(byte[] key, long timestamp, long cursorEpoch) {
+        if (cursorEpoch != getEpoch(key, timestamp)) {
             throw StratagraphException.retryable(
                     "The edge order changed between two pages of a read: cursorEpoch=%d, currentEpoch=%d"
-                            .formatted(cursorEpoch, getEpoch(key)));
+                            .formatted(cursorEpoch, getEpoch(key, timestamp)));
         }
     }
 

@@ -8,6 +8,7 @@ import io.stratagraph.runtime.EventLoop;
  * snapshots, which is right because the sweep refuses those that could predate the edge.
  */
 final class EdgeOrderMigration extends BackgroundSweep {
+    private final VersionedStore store;
     private final EdgeLayouts edgeLayouts;
     private final EdgeTable edges;
 
@@ -16,6 +17,7 @@ final class EdgeOrderMigration extends BackgroundSweep {
         super(loop, store, new KeyRange(layout.getFirstKey(KeySpace.OUT_EDGE), layout.getEndKey(KeySpace.IN_EDGE)));
         this.edgeLayouts = edgeLayouts;
         this.edges = edges;
+        this.store = store;
     }
 
     @Override
@@ -30,6 +32,6 @@ final class EdgeOrderMigration extends BackgroundSweep {
 
     @Override
     void finish() {
-        edgeLayouts.finishMigration();
+        edgeLayouts.finishMigration(store.getMaxTimestamp());
     }
 }

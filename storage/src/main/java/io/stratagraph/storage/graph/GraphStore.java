@@ -507,8 +507,8 @@ public final class GraphStore implements AutoCloseable {
     /** The cursor is the next key and the epoch of {@link EdgeLayouts} in the state that was scanned. */
     private CompletableFuture<ReadResult> scanEdges(
             ReadOperation.EdgeScan scan, long timestamp, RequestContext context) {
-        byte[] startKey = scan.cursor() == null ? null : decodeEdgeCursor(scan.cursor());
-        ToLongFunction<byte[]> epochs = edgeLayouts.copyEpochs();
+        byte[] startKey = scan.cursor() == null ? null : decodeEdgeCursor(scan.cursor(), timestamp);
+        ToLongFunction<byte[]> epochs = edgeLayouts.copyEpochs(timestamp);
         return scanPage(KeySpace.OUT_EDGE, timestamp, context, scanner -> {
             ReadResult.EdgeScan page = scanner.scanEdges(scan, startKey);
             if (page.cursor() == null) {
@@ -521,10 +521,10 @@ public final class GraphStore implements AutoCloseable {
         });
     }
 
-    private byte[] decodeEdgeCursor(byte[] cursor) {
+    private byte[] decodeEdgeCursor(byte[] cursor, long timestamp) {
         ByteReader reader = new ByteReader(cursor);
         byte[] startKey = reader.readBytes();
-        edgeLayouts.checkEpoch(startKey, reader.readLong());
+        edgeLayouts.checkEpoch(startKey, timestamp, reader.readLong());
         return startKey;
     }
 }

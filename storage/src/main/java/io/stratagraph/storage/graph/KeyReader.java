@@ -26,7 +26,7 @@ public abstract class KeyReader {
     abstract Outcome writeResult(ProbedUnits units, int key, long timestamp, ReadProgress progress, ByteWriter output);
 
     /** Returns what computes the result on another thread, from a view of the key's unit. Directly follows {@link Outcome#NEEDS_SCAN}. */
-    abstract Function<StoreView, byte[]> createScan(ProbedUnits units, int key, ReadProgress progress);
+    abstract Function<StoreView, byte[]> createScan(ProbedUnits units, int key, long timestamp, ReadProgress progress);
 
     /** Returns the memory that {@link #createScan} needs beyond a page of results. Directly follows {@link Outcome#NEEDS_SCAN}. */
     long estimateScanBytes(ProbedUnits units, int key, ReadProgress progress) {

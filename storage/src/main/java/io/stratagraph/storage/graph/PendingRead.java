@@ -165,7 +165,7 @@ final class PendingRead {
         memory.reserveMemory(scanBytes);
         scanCount++;
         KeyRange range = KeyRange.ofKey(units.createUnitKey(key));
-        await(store.scanAsync(range, timestamp, workClass, context, reader.createScan(units, key, progress))
+        await(store.scanAsync(range, timestamp, workClass, context, reader.createScan(units, key, timestamp, progress))
                 .whenComplete((_, _) -> memory.getMemory().release(scanBytes))
                 .thenAccept(result -> {
                     memory.reserveMemory(result.length);

@@ -60,7 +60,7 @@ final class VertexReader extends KeyReader {
     }
 
     @Override
-    Function<StoreView, byte[]> createScan(ProbedUnits units, int key, ReadProgress progress) {
+    Function<StoreView, byte[]> createScan(ProbedUnits units, int key, long timestamp, ReadProgress progress) {
         byte[] rowKey = units.createUnitKey(key);
         NameDictionary sharedNames = names.getReadOnlyCopy();
         return view -> {
