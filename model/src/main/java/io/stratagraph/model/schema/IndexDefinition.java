@@ -12,9 +12,8 @@ import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.graph.PropertyValue;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -139,15 +138,15 @@ public record IndexDefinition(
         if (values.size() == 1 && !type.hasDerivedKeys()) {
             return List.of(keyFormat.encodeKey(type, values.getFirst()));
         }
-        TreeSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
-        for (Object value : values) {
-            keys.add(keyFormat.encodeKey(type, value));
-            keyFormat.encodeDerivedKeys(type, value, keys::add);
-        }
-        if (values.size() > 1) {
-            keys.add(IndexKeys.encodeTag(IndexKeys.MULTI_VALUED));
-        }
-        return List.copyOf(keys);
+        return new SortedKeys(keys -> {
+            for (Object value : values) {
+                keys.accept(keyFormat.encodeKey(type, value));
+                keyFormat.encodeDerivedKeys(type, value, keys);
+            }
+            if (values.size() > 1) {
+                keys.accept(IndexKeys.encodeTag(IndexKeys.MULTI_VALUED));
+            }
+        });
     }
 
     /**
@@ -156,31 +155,42 @@ public record IndexDefinition(
      */
     public void deriveIntents(
             ElementId vertexId, List<?> oldValues, List<?> newValues, long timestamp, Consumer<IntentRecord> sink) {
-        List<byte[]> oldKeys = encodeKeys(oldValues);
-        List<byte[]> newKeys = encodeKeys(newValues);
+        emitIntents(vertexId, encodeKeys(oldValues), encodeKeys(newValues), timestamp, sink);
+    }
+
+    /** Like {@link #deriveIntents}, with the results of {@link #encodeKeys}. */
+    public void emitIntents(
+            ElementId vertexId,
+            List<byte[]> oldKeys,
+            List<byte[]> newKeys,
+            long timestamp,
+            Consumer<IntentRecord> sink) {
         emitDifference(oldKeys, newKeys, key -> sink.accept(new IntentRecord(id, vertexId, key, false, timestamp)));
         emitDifference(newKeys, oldKeys, key -> sink.accept(new IntentRecord(id, vertexId, key, true, timestamp)));
     }
 
     /**
-     * Emits the records of a blind write of {@code lateValues} that applies after a newer write of {@code
-     * storedValues}: snapshots between the two see the late values, so their keys count as retired by the newer write.
+     * Emits the records of a blind write of {@code lateKeys} that applies after a newer write of {@code
+     * storedKeys}: snapshots between the two see the late values, so their keys count as retired by the newer write.
      */
     public void deriveSupersededIntents(
             ElementId vertexId,
-            List<?> lateValues,
-            List<?> storedValues,
+            List<byte[]> lateKeys,
+            List<byte[]> storedKeys,
             long storedTimestamp,
             Consumer<IntentRecord> sink) {
         emitDifference(
-                encodeKeys(lateValues),
-                encodeKeys(storedValues),
-                key -> sink.accept(new IntentRecord(id, vertexId, key, false, storedTimestamp)));
+                lateKeys, storedKeys, key -> sink.accept(new IntentRecord(id, vertexId, key, false, storedTimestamp)));
     }
 
     private static void emitDifference(List<byte[]> keys, List<byte[]> sortedExcluded, Consumer<byte[]> sink) {
+        Iterator<byte[]> remaining = sortedExcluded.iterator();
+        byte[] excluded = {};
         for (byte[] key : keys) {
-            if (Collections.binarySearch(sortedExcluded, key, Arrays::compareUnsigned) < 0) {
+            while (remaining.hasNext() && Arrays.compareUnsigned(excluded, key) < 0) {
+                excluded = remaining.next();
+            }
+            if (!Arrays.equals(excluded, key)) {
                 sink.accept(key);
             }
         }

@@ -4,9 +4,12 @@ import com.ibm.icu.text.Normalizer2;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.StringTokenizer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
@@ -18,6 +21,7 @@ import org.apache.lucene.analysis.standard.StandardTokenizer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Splits text into words by the Unicode segmentation rules and folds them by NFKC_Casefold, with no stop words or
@@ -45,6 +49,33 @@ public final class Words {
         }
     }
 
+    /** Turns tokens into words, and the adjacent tokens of a run into one. */
+    private static final class RunJoiner {
+        private final Consumer<Word> sink;
+        private final StringBuilder text = new StringBuilder();
+        private @Nullable Token previous;
+
+        RunJoiner(Consumer<Word> sink) {
+            this.sink = sink;
+        }
+
+        void addToken(Token token) {
+            if (previous != null && !token.continuesRun(previous)) {
+                endWord();
+            }
+            text.append(token.text());
+            previous = token;
+        }
+
+        void endWord() {
+            if (previous != null) {
+                sink.accept(new Word(text.toString(), previous.isPartOfRun()));
+                text.setLength(0);
+                previous = null;
+            }
+        }
+    }
+
     private Words() {}
 
     /**
@@ -53,17 +84,36 @@ public final class Words {
      * unfinished or misspelled Thai word stays whole.
      */
     public static List<List<Word>> listSegmentations(String text) {
-        List<Word> foldedFirst = joinRuns(splitByDictionary(tokenize(RULE_ANALYZER, foldText(text))));
-        List<Word> splitFirst = text.chars().allMatch(unit -> unit <= Byte.MAX_VALUE)
-                ? foldedFirst
-                : joinRuns(tokenize(RULE_ANALYZER, text)).stream()
-                        .map(word -> new Word(foldText(word.text()), word.isRun()))
-                        .filter(word -> !word.text().isEmpty())
-                        .toList();
+        List<Word> foldedFirst = new ArrayList<>();
+        List<Word> splitFirst = new ArrayList<>();
+        emitSegmentations(text, foldedFirst::add, splitFirst::add);
         return Stream.of(foldedFirst, splitFirst)
                 .filter(words -> !words.isEmpty())
                 .distinct()
                 .toList();
+    }
+
+    /** Keeps no word, since folding can turn each character into four. The segmentations of ASCII text are equal, so it gets only one. */
+    private static void emitSegmentations(String text, Consumer<Word> foldedFirst, Consumer<Word> splitFirst) {
+        RunJoiner folded = new RunJoiner(foldedFirst);
+        tokenize(RULE_ANALYZER, foldText(text), token -> {
+            if (token.hasType(StandardTokenizer.SOUTHEAST_ASIAN)) {
+                tokenize(DICTIONARY_ANALYZER, token.text(), folded::addToken);
+            } else {
+                folded.addToken(token);
+            }
+        });
+        folded.endWord();
+        if (text.chars().anyMatch(unit -> unit > Byte.MAX_VALUE)) {
+            RunJoiner unfolded = new RunJoiner(word -> {
+                String foldedText = foldText(word.text());
+                if (!foldedText.isEmpty()) {
+                    splitFirst.accept(new Word(foldedText, word.isRun()));
+                }
+            });
+            tokenize(RULE_ANALYZER, text, unfolded::addToken);
+            unfolded.endWord();
+        }
     }
 
     /** Returns the words of all segmentations, possibly with repeats. */
@@ -92,16 +142,23 @@ public final class Words {
         return words;
     }
 
-    /** Returns the terms of {@link KeyFormat#CANONICAL}. */
+    /** Returns the distinct terms of {@link KeyFormat#CANONICAL}. */
     static List<String> listTerms(String text) {
-        List<String> terms = new ArrayList<>();
-        listWords(text).forEach(word -> terms.addAll(word.listTerms()));
-        return terms;
+        Set<String> terms = new LinkedHashSet<>();
+        Consumer<Word> collector = word -> terms.addAll(word.listTerms());
+        if (isPlainAscii(text)) {
+            listWords(text).forEach(collector);
+        } else {
+            emitSegmentations(text, collector, collector);
+        }
+        return List.copyOf(terms);
     }
 
-    /** Returns the terms of {@link KeyFormat#LITERAL}. */
+    /** Returns the distinct terms of {@link KeyFormat#LITERAL}. */
     static List<String> listLowerCaseTokens(String text) {
-        return tokenize(LOWER_CASE_ANALYZER, text).stream().map(Token::text).toList();
+        Set<String> terms = new LinkedHashSet<>();
+        tokenize(LOWER_CASE_ANALYZER, text, token -> terms.add(token.text()));
+        return List.copyOf(terms);
     }
 
     /**
@@ -140,47 +197,19 @@ public final class Words {
                 .toString();
     }
 
-    private static List<Token> splitByDictionary(List<Token> tokens) {
-        List<Token> parts = new ArrayList<>(tokens.size());
-        for (Token token : tokens) {
-            if (token.hasType(StandardTokenizer.SOUTHEAST_ASIAN)) {
-                parts.addAll(tokenize(DICTIONARY_ANALYZER, token.text()));
-            } else {
-                parts.add(token);
-            }
-        }
-        return parts;
-    }
-
-    private static List<Word> joinRuns(List<Token> tokens) {
-        List<Word> words = new ArrayList<>(tokens.size());
-        StringBuilder text = new StringBuilder();
-        for (int index = 0; index < tokens.size(); index++) {
-            Token token = tokens.get(index);
-            text.append(token.text());
-            if (index + 1 == tokens.size() || !tokens.get(index + 1).continuesRun(token)) {
-                words.add(new Word(text.toString(), token.isPartOfRun()));
-                text.setLength(0);
-            }
-        }
-        return words;
-    }
-
-    private static List<Token> tokenize(Analyzer analyzer, String text) {
-        List<Token> tokens = new ArrayList<>();
+    private static void tokenize(Analyzer analyzer, String text, Consumer<Token> sink) {
         try (TokenStream stream = analyzer.tokenStream("", text)) {
             CharTermAttribute term = stream.addAttribute(CharTermAttribute.class);
             TypeAttribute type = stream.addAttribute(TypeAttribute.class);
             OffsetAttribute offsets = stream.addAttribute(OffsetAttribute.class);
             stream.reset();
             while (stream.incrementToken()) {
-                tokens.add(new Token(term.toString(), type.type(), offsets.startOffset(), offsets.endOffset()));
+                sink.accept(new Token(term.toString(), type.type(), offsets.startOffset(), offsets.endOffset()));
             }
             stream.end();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return tokens;
     }
 
     private static Analyzer createAnalyzer(Supplier<Tokenizer> tokenizerFactory) {

@@ -106,7 +106,8 @@ class IndexKeysTest {
         IndexDefinition index = new IndexDefinition(0, "card", "limit", IndexType.LONG, false, 0);
         List<IntentRecord> records = new ArrayList<>();
 
-        index.deriveSupersededIntents(VERTEX, List.of(5), List.of(5L), 7, records::add);
+        index.deriveSupersededIntents(
+                VERTEX, index.encodeKeys(List.of(5)), index.encodeKeys(List.of(5L)), 7, records::add);
 
         assertThat(records).isEmpty();
     }

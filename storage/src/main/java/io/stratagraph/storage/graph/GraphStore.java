@@ -94,7 +94,7 @@ public final class GraphStore implements AutoCloseable {
                 metadata.readEdgeLayouts(disk),
                 loop.getRandom().nextLong(),
                 state -> metadata.writeEdgeLayouts(store, state));
-        vertices = new VertexTable(store, layout, names);
+        vertices = new VertexTable(loop, store, layout, names);
         edges = new EdgeTable(store, layout, names, edgeLayouts);
         claimExpiry = new ClaimExpiryQueue(store, layout);
         claims = new ClaimTable(store, layout, claimExpiry);
@@ -165,6 +165,15 @@ public final class GraphStore implements AutoCloseable {
     /** Emits a superset of the postings that the uncommitted {@code mutations} would make live, with timestamp 0. */
     public void derivePendingPostings(List<Mutation> mutations, Consumer<IntentRecord> postings) {
         vertices.derivePendingPostings(mutations, postings);
+    }
+
+    /** Returns whether {@link #derivePendingPostings} would split more text than {@code maxCost}; see {@link TextKeyCache}. */
+    public boolean exceedsPendingTextCost(List<Mutation> mutations, int maxCost) {
+        return TextKeyCache.exceedsCost(vertices.listTexts(mutations, false), maxCost);
+    }
+
+    public TextKeyCache getTextKeys() {
+        return vertices.getTextKeys();
     }
 
     /**

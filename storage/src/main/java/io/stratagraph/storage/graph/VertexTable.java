@@ -9,13 +9,17 @@ import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.Schema;
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.storage.graph.TextKeyCache.IndexedText;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -26,22 +30,32 @@ final class VertexTable {
     private final KeyLayout layout;
     private final NameDictionary names;
     private final ByteWriter keyWriter = new ByteWriter();
+    private final TextKeyCache textKeys;
     private Schema schema = Schema.EMPTY;
+    private List<IndexDefinition> textIndexes = List.of();
 
-    VertexTable(VersionedStore store, KeyLayout layout, NameDictionary names) {
+    VertexTable(EventLoop loop, VersionedStore store, KeyLayout layout, NameDictionary names) {
         this.store = store;
         this.layout = layout;
         this.names = names;
+        this.textKeys = new TextKeyCache(loop, mutations -> listTexts(mutations, true));
+    }
+
+    TextKeyCache getTextKeys() {
+        return textKeys;
     }
 
     void setSchema(Schema newSchema) {
         schema = newSchema;
+        textIndexes = schema.indexes().stream()
+                .filter(index -> index.type() == IndexType.TEXT)
+                .toList();
     }
 
     /** Does not read: validation has shown that the id is free. */
     void create(VertexRecord vertex, long timestamp, Consumer<IntentRecord> intents) {
         store.write(getKey(vertex.id()), timestamp, null, VertexRow.encode(vertex, names), null);
-        derivePostings(schema.indexes(), vertex, true, timestamp, intents);
+        derivePostings(schema.indexes(), vertex, true, timestamp, textKeys::getKeys, intents);
     }
 
     void drop(ElementId id, long timestamp, Consumer<IntentRecord> intents) {
@@ -49,7 +63,13 @@ final class VertexTable {
         if (!row.isEmpty()) {
             List<String> indexedKeys =
                     schema.indexes().stream().map(IndexDefinition::property).toList();
-            derivePostings(schema.indexes(), VertexRow.decode(id, row, names, indexedKeys), false, timestamp, intents);
+            derivePostings(
+                    schema.indexes(),
+                    VertexRow.decode(id, row, names, indexedKeys),
+                    false,
+                    timestamp,
+                    textKeys::getKeys,
+                    intents);
             store.write(getKey(id), timestamp, row.toSharedArray(), null, null);
         }
     }
@@ -97,6 +117,46 @@ final class VertexTable {
                         label == null ? findPossibleIndexes(write) : schema.findIndexes(label, write.key())) {
                     index.deriveIntents(write.vertex(), List.of(), unwrapValues(write.values()), 0, postings);
                 }
+            }
+        }
+    }
+
+    /** Returns what {@code mutations} may write to text indexes. With {@code includesStored}, reads the rows for what they replace. */
+    List<IndexedText> listTexts(List<Mutation> mutations, boolean includesStored) {
+        if (textIndexes.isEmpty()) {
+            return List.of();
+        }
+        List<String> keys = textIndexes.stream().map(IndexDefinition::property).toList();
+        List<IndexedText> texts = new ArrayList<>();
+        for (Mutation mutation : mutations) {
+            if (mutation instanceof Mutation.CreateVertex(VertexRecord vertex)) {
+                addTexts(vertex, texts);
+            } else if (mutation instanceof Mutation.DropVertex drop && includesStored) {
+                addStoredTexts(drop.vertex(), keys, texts);
+            } else if (mutation instanceof Mutation.SetProperty write && keys.contains(write.key())) {
+                findPossibleIndexes(write).stream()
+                        .filter(index -> index.type() == IndexType.TEXT)
+                        .forEach(index -> texts.add(new IndexedText(index, unwrapValues(write.values()))));
+                if (includesStored) {
+                    addStoredTexts(write.vertex(), List.of(write.key()), texts);
+                }
+            }
+        }
+        return texts;
+    }
+
+    private void addStoredTexts(ElementId id, List<String> keys, List<IndexedText> texts) {
+        Slice row = getNewestRow(id);
+        if (!row.isEmpty()) {
+            addTexts(VertexRow.decode(id, row, names, keys), texts);
+        }
+    }
+
+    private void addTexts(VertexRecord vertex, List<IndexedText> texts) {
+        for (IndexDefinition index : textIndexes) {
+            List<PropertyValue> values = vertex.getValues(index.property());
+            if (index.acceptsLabel(vertex.label()) && !values.isEmpty()) {
+                texts.add(new IndexedText(index, unwrapValues(values)));
             }
         }
     }
@@ -149,11 +209,20 @@ final class VertexTable {
             boolean live,
             long timestamp,
             Consumer<IntentRecord> intents) {
+        derivePostings(indexes, vertex, live, timestamp, IndexDefinition::encodeKeys, intents);
+    }
+
+    private static void derivePostings(
+            List<IndexDefinition> indexes,
+            VertexRecord vertex,
+            boolean live,
+            long timestamp,
+            BiFunction<IndexDefinition, List<Object>, List<byte[]>> keyEncoder,
+            Consumer<IntentRecord> intents) {
         for (IndexDefinition index : indexes) {
             if (index.acceptsLabel(vertex.label())) {
-                List<Object> values = unwrapValues(vertex.getValues(index.property()));
-                index.deriveIntents(
-                        vertex.id(), live ? List.of() : values, live ? values : List.of(), timestamp, intents);
+                List<byte[]> keys = keyEncoder.apply(index, unwrapValues(vertex.getValues(index.property())));
+                index.emitIntents(vertex.id(), live ? List.of() : keys, live ? keys : List.of(), timestamp, intents);
             }
         }
     }
@@ -177,7 +246,7 @@ final class VertexTable {
                 : null;
     }
 
-    private static void deriveWriteIntents(
+    private void deriveWriteIntents(
             IndexDefinition index,
             byte[] row,
             byte[] name,
@@ -186,17 +255,17 @@ final class VertexTable {
             Consumer<IntentRecord> intents) {
         VertexRow stored = VertexRow.open(Slice.of(row));
         boolean found = stored.findField(name);
-        List<Object> storedValues = found ? unwrapValues(stored.decodeValues()) : List.of();
-        List<Object> writtenValues = unwrapValues(write.values());
+        List<byte[]> storedKeys = found ? textKeys.getKeys(index, unwrapValues(stored.decodeValues())) : List.of();
+        List<byte[]> writtenKeys = textKeys.getKeys(index, unwrapValues(write.values()));
         if (found && stored.getVersion().compareTo(version) > 0) {
             long storedTimestamp = stored.getVersion().commitTimestamp();
-            index.deriveSupersededIntents(write.vertex(), writtenValues, storedValues, storedTimestamp, intents);
+            index.deriveSupersededIntents(write.vertex(), writtenKeys, storedKeys, storedTimestamp, intents);
         } else {
-            index.deriveIntents(write.vertex(), storedValues, writtenValues, version.commitTimestamp(), intents);
+            index.emitIntents(write.vertex(), storedKeys, writtenKeys, version.commitTimestamp(), intents);
         }
     }
 
-    private static List<Object> unwrapValues(List<PropertyValue> properties) {
+    static List<Object> unwrapValues(List<PropertyValue> properties) {
         List<Object> values = new ArrayList<>(properties.size());
         for (PropertyValue property : properties) {
             values.add(property.value());

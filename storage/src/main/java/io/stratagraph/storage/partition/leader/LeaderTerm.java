@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class LeaderTerm {
     private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** Index replicas pull the records of a commit that follow these. */
+    private static final int MAX_RETURNED_INTENT_BYTES = 512 << 10;
+
     final PartitionContext context;
     public final PartitionState state;
     final CommandBatcher batcher;
@@ -124,7 +127,7 @@ public final class LeaderTerm {
                                 state.getPartition(),
                                 state.getEpochState().getEpoch(),
                                 intentStart + 1,
-                                log.readAfter(intentStart, Integer.MAX_VALUE))
+                                log.readAfter(intentStart, MAX_RETURNED_INTENT_BYTES))
                         : null);
     }
 

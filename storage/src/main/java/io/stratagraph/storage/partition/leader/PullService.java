@@ -25,6 +25,9 @@ public final class PullService {
     /** Pending postings cannot be paged and a search waits while they do not fit, so their limit is a multiple. */
     private static final int PENDING_LIMIT_MULTIPLE = 8;
 
+    /** A search waits for a pending write with more text than this, which would occupy the loop for over 25 ms. */
+    private static final int MAX_PENDING_TEXT_COST = 256 << 10;
+
     private final LeaderTerm term;
 
     /** The last durable position that each index replica reported in this term. */
@@ -92,12 +95,15 @@ public final class PullService {
                 knownTimestamp == PullRequest.NO_TIMESTAMP ? Long.MAX_VALUE : term.locks.getOldestTimestamp());
     }
 
-    /** Returns null if the postings exceed {@code maxByteCount}. */
+    /** Returns null if the postings exceed {@code maxByteCount}, or are slow to derive. */
     private @Nullable List<IntentRecord> collectPendingPostings(
             long knownTimestamp, long readTimestamp, int maxByteCount) {
         List<IntentRecord> postings = new ArrayList<>();
         long byteCount = 0;
         for (PendingTransaction pending : term.locks.listNewlyVisible(knownTimestamp, readTimestamp)) {
+            if (term.state.getGraph().exceedsPendingTextCost(pending.prepared.getMutations(), MAX_PENDING_TEXT_COST)) {
+                return null;
+            }
             for (IntentRecord posting : pending.getPostings(
                     term.state.getGraph(), term.state.getSchema().version())) {
                 byteCount += posting.estimateByteCount();

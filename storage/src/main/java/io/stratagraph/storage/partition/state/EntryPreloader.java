@@ -7,6 +7,7 @@ import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.storage.graph.GraphStore;
 import io.stratagraph.storage.graph.LoadedKeys;
+import io.stratagraph.storage.graph.TextKeyCache;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -35,6 +36,11 @@ public final class EntryPreloader {
     /** Slicing first waits for a write-back, which a commit of up to this many slices is not worth. */
     private static final int MAX_UNSLICED_SLICE_COUNT = 4;
 
+    /** The text that the next entry, and each further one of a run, may split on the loop; see {@link TextKeyCache}. */
+    private static final int MAX_NEXT_TEXT_COST = 16 << 10;
+
+    private static final int MAX_LATER_TEXT_COST = 1 << 10;
+
     private static final class Entry {
         final List<Command> commands;
 
@@ -52,6 +58,10 @@ public final class EntryPreloader {
 
         @Nullable
         LoadedKeys largeRows;
+
+        /** Set once the rows of the next entry are loaded. */
+        @Nullable
+        CompletableFuture<Void> textKeys;
 
         Entry(List<Command> commands) {
             this.commands = commands;
@@ -133,7 +143,9 @@ public final class EntryPreloader {
         }
         LoadedKeys keys = entry.keys;
         if (!isNext) {
-            return entry.watermark == 0 && (keys == null || keys.getFuture().isDone());
+            return entry.watermark == 0
+                    && (keys == null || keys.getFuture().isDone())
+                    && !graph.getTextKeys().exceedsApplyCost(entry.mutations, MAX_LATER_TEXT_COST);
         }
         if (keys != null && keys.getFuture().isDone() && entry.largeRows == null) {
             entry.largeRows = graph.loadLargeRows(keys);
@@ -142,7 +154,18 @@ public final class EntryPreloader {
                 && isDone(entry.largeRows == null ? null : entry.largeRows.getFuture(), onReady)
                 && (entry.watermark == 0
                         || isDone(graph.loadExpiredClaims(Math.max(entry.watermark, state.getLowWatermark())), onReady))
+                && isDone(loadTextKeys(entry), onReady)
                 && applyLeadingSlice(entry, onReady);
+    }
+
+    private CompletableFuture<Void> loadTextKeys(Entry entry) {
+        if (entry.textKeys == null) {
+            TextKeyCache cache = graph.getTextKeys();
+            entry.textKeys = cache.exceedsApplyCost(entry.mutations, MAX_NEXT_TEXT_COST)
+                    ? cache.loadKeys(entry.mutations)
+                    : CompletableFuture.completedFuture(null);
+        }
+        return entry.textKeys;
     }
 
     /** Passes the commands of the prepared entry at {@code index} to {@code applier}, and then releases what it loaded. */
@@ -156,9 +179,10 @@ public final class EntryPreloader {
         }
         release(entry.keys);
         release(entry.largeRows);
+        graph.getTextKeys().clearKeys();
         preloadedRowCount -= entry.rowCount;
         preloadedBytes -= entry.encodedBytes;
-        state.getApplyShare().endEntry(graph.getDirtyBytes());
+        state.getApplyShare().endEntry(state.getDirtyBytes());
     }
 
     private boolean hasMemory(Entry entry, boolean isNext, Runnable onReady) {

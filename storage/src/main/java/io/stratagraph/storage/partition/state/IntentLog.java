@@ -1,7 +1,7 @@
 package io.stratagraph.storage.partition.state;
 
 import io.stratagraph.model.graph.IntentRecord;
-import io.stratagraph.runtime.KeyValueReader;
+import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.WriteBatch;
 import io.stratagraph.storage.graph.GraphEngine;
 import io.stratagraph.storage.partition.state.IntentSegments.Segment;
@@ -24,11 +24,14 @@ public final class IntentLog {
     /** A segment ends with the record that takes it to this size. */
     private static final int FULL_SEGMENT_BYTES = 128 << 10;
 
+    /** The segments of a write-back beyond this size go to the store in batches of their own. */
+    private static final int MAX_BATCH_BYTES = 2 << 20;
+
     private static final int MAX_CACHED_SEGMENT_COUNT = 4;
     private static final int MAX_CACHED_BYTES = 1 << 20;
 
     /** The records after position {@code start}, through {@code end}. */
-    private record EncodedSegment(long start, long end, byte[] bytes) {}
+    private record EncodedSegment(long start, long end, PackedIntents records) {}
 
     private final IntentSegments stored;
     private final long maxRecordCount;
@@ -47,6 +50,11 @@ public final class IntentLog {
     /** {@code capturedEnd <= getEnd()}: the end at the last {@link #captureChanges}. */
     private long capturedEnd;
 
+    /** The memory of the full segments that were added since the last {@link #captureChanges}, and of those that it is writing. */
+    private long uncapturedBytes;
+
+    private long capturedBytes;
+
     /** {@code trimmedPosition <= getEnd()}. Records through it are no longer served. */
     private long trimmedPosition;
 
@@ -59,7 +67,7 @@ public final class IntentLog {
     /** The stored segment within which the last read ended, if any, so that the next read does not decode it again. */
     private @Nullable Segment openSegment;
 
-    IntentLog(PartitionKeys keys, KeyValueReader store, long maxRecordCount, long trimmedPosition, long end) {
+    IntentLog(PartitionKeys keys, KeyValueStore store, long maxRecordCount, long trimmedPosition, long end) {
         this.stored = new IntentSegments(keys, store);
         this.maxRecordCount = maxRecordCount;
         this.trimmedPosition = trimmedPosition;
@@ -70,6 +78,7 @@ public final class IntentLog {
         if (end % CHUNK_SIZE != 0 && stored.findSegment(end - 1) == null) {
             throw stored.createMissingRecordError(end, trimmedPosition);
         }
+        stored.deleteAfter(end);
     }
 
     /** Returns the position of the last record, or 0. */
@@ -81,6 +90,10 @@ public final class IntentLog {
         return trimmedPosition;
     }
 
+    long getUnwrittenBytes() {
+        return uncapturedBytes + capturedBytes;
+    }
+
     void append(IntentRecord record) {
         if (partialSegment.records().isEmpty() && getEnd() % CHUNK_SIZE != 0) {
             lastSplitChunk = getEnd() / CHUNK_SIZE;
@@ -89,6 +102,7 @@ public final class IntentLog {
         partialBytes += record.estimateByteCount();
         if (getEnd() % CHUNK_SIZE == 0 || partialBytes >= FULL_SEGMENT_BYTES) {
             fullSegments.add(encodePartialSegment());
+            uncapturedBytes += fullSegments.getLast().records.getByteCount();
             lastFullRecords = partialSegment.records();
             partialSegment = new Segment(getEnd(), new ArrayList<>());
             partialBytes = 0;
@@ -161,7 +175,7 @@ public final class IntentLog {
         for (int index = countSegmentsThrough(position); index < fullSegments.size() && remainingBytes > 0; index++) {
             EncodedSegment encoded = fullSegments.get(index);
             List<IntentRecord> records =
-                    index == fullSegments.size() - 1 ? lastFullRecords : IntentSegments.CODEC.fromBytes(encoded.bytes);
+                    index == fullSegments.size() - 1 ? lastFullRecords : encoded.records.listRecords();
             remainingBytes = new Segment(encoded.start, records).copyRecords(position, remainingBytes, target);
         }
         partialSegment.copyRecords(position, remainingBytes, target);
@@ -178,12 +192,13 @@ public final class IntentLog {
 
     private EncodedSegment encodePartialSegment() {
         return new EncodedSegment(
-                partialSegment.start(), getEnd(), IntentSegments.CODEC.toBytes(partialSegment.records()));
+                partialSegment.start(), getEnd(), PackedIntents.packRecords(partialSegment.records()));
     }
 
     /**
      * Captures the changes since the last call, whose own changes must have been written. The returned action may run
-     * on another thread.
+     * on another thread. It may itself write segments that start after the stored end of the log, which only the header in its
+     * batch publishes.
      */
     Consumer<WriteBatch> captureChanges() {
         long firstDeletedChunk = capturedTrimmedPosition / CHUNK_SIZE;
@@ -198,22 +213,39 @@ public final class IntentLog {
         boolean wasTrimmed = trimmedPosition > capturedTrimmedPosition;
         capturedTrimmedPosition = trimmedPosition;
         capturedEnd = getEnd();
+        capturedBytes = uncapturedBytes;
+        uncapturedBytes = 0;
         return batch -> {
             stored.deleteChunks(firstDeletedChunk, firstKeptChunk, mayBeSplit, batch);
             if (wasTrimmed) {
                 stored.eraseRecords(erasedEnd, batch);
             }
-            changed.forEach(segment -> stored.putSegment(segment.start, segment.bytes, erasedEnd, batch));
+            long maxByteCount = batch.getByteCount() + MAX_BATCH_BYTES;
+            WriteBatch overflow = new WriteBatch();
+            for (EncodedSegment segment : changed) {
+                stored.putSegment(
+                        new Segment(segment.start, segment.records.listRecords()),
+                        erasedEnd,
+                        batch.getByteCount() < maxByteCount ? batch : overflow);
+                if (overflow.getByteCount() >= MAX_BATCH_BYTES) {
+                    stored.store().write(overflow);
+                    overflow = new WriteBatch();
+                }
+            }
+            if (!overflow.isEmpty()) {
+                stored.store().write(overflow);
+            }
         };
     }
 
     /** Evicts all but the last few of the full segments, now that the captured changes are written. */
     void markWritten() {
+        capturedBytes = 0;
         int writtenCount = countSegmentsThrough(capturedEnd);
         int evictedCount = writtenCount;
         long cachedBytes = 0;
         while (evictedCount > Math.max(0, writtenCount - MAX_CACHED_SEGMENT_COUNT)) {
-            cachedBytes += fullSegments.get(evictedCount - 1).bytes.length;
+            cachedBytes += fullSegments.get(evictedCount - 1).records.getByteCount();
             if (cachedBytes > MAX_CACHED_BYTES) {
                 break;
             }

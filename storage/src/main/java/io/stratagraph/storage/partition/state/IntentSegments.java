@@ -5,7 +5,7 @@ import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.runtime.KeyValueIterator;
-import io.stratagraph.runtime.KeyValueReader;
+import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.WriteBatch;
 import io.stratagraph.storage.partition.state.PartitionKeys.Section;
 import java.util.ArrayList;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The stored form of an {@link IntentLog}. Each chunk of {@link #CHUNK_SIZE} positions has one or more segments, which are
  * the values. A key is the chunk's number, followed by the segment's offset in the chunk unless that is 0. Thread-safe.
  */
-record IntentSegments(PartitionKeys keys, KeyValueReader store) {
+record IntentSegments(PartitionKeys keys, KeyValueStore store) {
     static final int CHUNK_SIZE = 256;
     static final Codec<List<IntentRecord>> CODEC = Codecs.forList(Codecs.forType(IntentRecord.class));
 
@@ -63,12 +63,19 @@ record IntentSegments(PartitionKeys keys, KeyValueReader store) {
     }
 
     /** Stores a segment without the content of its records through {@code erasedEnd}. */
-    void putSegment(long start, byte[] encodedRecords, long erasedEnd, WriteBatch batch) {
+    void putSegment(Segment segment, long erasedEnd, WriteBatch batch) {
         batch.put(
-                getKey(start),
-                start < erasedEnd
-                        ? encodeErased(new Segment(start, CODEC.fromBytes(encodedRecords)), erasedEnd)
-                        : encodedRecords);
+                getKey(segment.start),
+                segment.start < erasedEnd ? encodeErased(segment, erasedEnd) : CODEC.toBytes(segment.records));
+    }
+
+    /** Deletes the segments that an interrupted write-back left after the log's {@code end}. */
+    void deleteAfter(long end) {
+        try (KeyValueIterator entries = store.scan(getKey(end), getKey(Long.MAX_VALUE))) {
+            if (entries.next()) {
+                store.write(new WriteBatch().deleteRange(getKey(end), getKey(Long.MAX_VALUE)));
+            }
+        }
     }
 
     /** Overwrites the stored records through {@code erasedEnd} in the chunk that continues after it. */

@@ -303,7 +303,12 @@ public final class PartitionState implements AutoCloseable {
     void markWritten(Changes changes) {
         graph.markWritten(changes.graph());
         intentLog.markWritten();
-        applyShare.setDirtyBytes(graph.getDirtyBytes());
+        applyShare.setDirtyBytes(getDirtyBytes());
+    }
+
+    /** Returns the memory that the next write-backs free. */
+    long getDirtyBytes() {
+        return graph.getDirtyBytes() + intentLog.getUnwrittenBytes();
     }
 
     public int getPartition() {

@@ -5,7 +5,6 @@ import io.stratagraph.model.Version;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.storage.graph.GraphStore;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -21,7 +20,7 @@ final class SlicedCommit {
     private final GraphStore graph;
     private final Version version;
     private final List<Mutation> mutations;
-    private final List<IntentRecord> intents = new ArrayList<>();
+    private final PackedIntents intents = new PackedIntents();
 
     /** At most {@code mutations.size()}. */
     private int appliedCount;
@@ -45,7 +44,7 @@ final class SlicedCommit {
                 && vertex.equals(mutations.get(endIndex).findRewrittenVertex())) {
             endIndex++;
         }
-        graph.apply(version, mutations.subList(appliedCount, endIndex), intents::add);
+        graph.apply(version, mutations.subList(appliedCount, endIndex), intents::addRecord);
         appliedCount = endIndex;
     }
 
@@ -54,7 +53,7 @@ final class SlicedCommit {
             throw new IllegalStateException(
                     "Version=%s is committed while version=%s is partly applied".formatted(committedVersion, version));
         }
-        intents.forEach(intentSink);
+        intents.forEachRecord(intentSink);
         graph.apply(version, mutations.subList(appliedCount, mutations.size()), intentSink);
     }
 }

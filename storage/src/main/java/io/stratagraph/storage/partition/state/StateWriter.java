@@ -63,7 +63,7 @@ public final class StateWriter {
 
     /** Schedules a write of the state, which has changed. */
     public void markChanged() {
-        if (isDue || state.getGraph().getDirtyBytes() >= WRITE_THRESHOLD_BYTES) {
+        if (isDue || state.getDirtyBytes() >= WRITE_THRESHOLD_BYTES) {
             requestWrite();
         } else if (timer == null) {
             long delayNanos = Math.min(
