@@ -16,6 +16,7 @@ public final class PostingScan implements AutoCloseable {
     public static final int PAGE_VERTEX_COUNT = 1024;
 
     private static final long PAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final int MAX_TIMEOUT_MULTIPLE = 16;
     private static final byte[] FIRST_CURSOR = new byte[0];
 
     private final NodeRuntime runtime;
@@ -26,6 +27,9 @@ public final class PostingScan implements AutoCloseable {
     private long scanId;
     private byte[] cursor = FIRST_CURSOR;
     private boolean finished;
+
+    /** Doubles after each page that used its whole timeout: splitting the texts of one vertex can take longer than that. */
+    private int timeoutMultiple = 1;
 
     public PostingScan(
             NodeRuntime runtime, ClusterView view, int partitionId, long schemaVersion, List<Integer> indexIds) {
@@ -62,15 +66,24 @@ public final class PostingScan implements AutoCloseable {
 
     private <Q, R> CompletableFuture<R> callLeader(
             RpcMethod<Q, R> method, Q request, Function<R, PostingScanResponse> getResponse) {
+        long deadlineNanos = runtime.getLoop().getNanos() + timeoutMultiple * PAGE_TIMEOUT_NANOS;
         return view.getRouter()
                 .callLeader(
                         partitionId,
                         method,
                         request,
-                        runtime.getLoop().getNanos() + PAGE_TIMEOUT_NANOS,
+                        deadlineNanos,
+                        timeoutMultiple * PartitionRouter.FIRST_ATTEMPT_TIMEOUT_NANOS,
                         result -> getResponse.apply(result) instanceof PostingScanResponse.NotLeader notLeader
                                 ? new PartitionRouter.Redirect(notLeader.leaderHint())
-                                : null);
+                                : null)
+                .whenComplete((_, error) -> {
+                    if (error == null) {
+                        timeoutMultiple = 1;
+                    } else if (runtime.getLoop().getNanos() - deadlineNanos >= 0) {
+                        timeoutMultiple = Math.min(2 * timeoutMultiple, MAX_TIMEOUT_MULTIPLE);
+                    }
+                });
     }
 
     /** Moves the cursor past {@code page}. */

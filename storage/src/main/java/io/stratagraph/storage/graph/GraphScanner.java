@@ -2,21 +2,17 @@ package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.EdgeRecord;
-import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.graph.VertexRecord;
-import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Pages through all vertices or edges of one snapshot of a partition. A cursor is the first key of the next page. */
 final class GraphScanner {
-    private static final int MAX_PAGE_BYTES = 1 << 20;
+    static final int MAX_PAGE_BYTES = 1 << 20;
 
     record Page(int examinedCount, byte @Nullable [] cursor) {}
 
@@ -47,7 +43,7 @@ final class GraphScanner {
         byte[][] labels =
                 names.encodeAll(scan.query().labels().stream().distinct().toList());
         int[] examinedCount = {0};
-        Page page = scanPage(KeySpace.VERTEX, labels, scan.cursor(), scan.maxExamined(), () -> 0, (key, row) -> {
+        Page page = scanPage(KeySpace.VERTEX, labels, scan.cursor(), scan.maxExamined(), (key, row) -> {
             examinedCount[0] += NameDictionary.isAcceptedAt(row, 0, labels) ? 1 : 0;
             if (matcher.matches(Slice.of(row))) {
                 vertices.add(decodeVertex(key, row, keys));
@@ -71,37 +67,20 @@ final class GraphScanner {
         return new ReadResult.EdgeScan(edges, page.examinedCount, page.cursor);
     }
 
-    byte @Nullable [] scanPostings(
-            List<IndexDefinition> indexes, byte @Nullable [] cursor, int maxExamined, Consumer<IntentRecord> postings) {
-        byte[][] labels = names.encodeAll(IndexDefinition.listAcceptedLabels(indexes));
-        List<String> keys = indexes.stream().map(IndexDefinition::property).toList();
-        // Every word of a text repeats the vertex id, so postings can be far larger than their rows.
-        long[] postingBytes = {0};
-        Consumer<IntentRecord> countedPostings =
-                postings.andThen(posting -> postingBytes[0] += posting.estimateByteCount());
-        return scanPage(KeySpace.VERTEX, labels, cursor, maxExamined, () -> postingBytes[0], (key, row) -> {
-                    if (NameDictionary.isAcceptedAt(row, 0, labels)) {
-                        VertexTable.derivePostings(indexes, decodeVertex(key, row, keys), true, 0, countedPostings);
-                    }
-                })
-                .cursor;
-    }
-
     VertexRecord decodeVertex(byte[] key, byte[] row, @Nullable List<String> keys) {
         return VertexRow.decode(ElementId.readFrom(layout.readOwner(key)), Slice.of(row), names, keys);
     }
 
     Page scanPage(KeySpace space, byte @Nullable [] cursor, int maxExamined, BiConsumer<byte[], byte[]> visitor) {
-        return scanPage(space, VersionedStore.ALL_LABELS, cursor, maxExamined, () -> 0, visitor);
+        return scanPage(space, VersionedStore.ALL_LABELS, cursor, maxExamined, visitor);
     }
 
-    /** Ends the page when the entries or the visitor's {@code outputBytes} reach {@link #MAX_PAGE_BYTES}. */
+    /** Ends the page when the entries reach {@link #MAX_PAGE_BYTES}. */
     private Page scanPage(
             KeySpace space,
             byte[][] vertexLabels,
             byte @Nullable [] cursor,
             int maxExamined,
-            LongSupplier outputBytes,
             BiConsumer<byte[], byte[]> visitor) {
         KeyRange range = layout.getRange(space);
         if (cursor != null) {
@@ -112,7 +91,7 @@ final class GraphScanner {
         long byteCount = 0;
         try (EntryCursor entries = snapshot.openCursor(range, vertexLabels)) {
             while (entries.next()) {
-                if (count == maxCount || Math.max(byteCount, outputBytes.getAsLong()) >= MAX_PAGE_BYTES) {
+                if (count == maxCount || byteCount >= MAX_PAGE_BYTES) {
                     return new Page(count, entries.getKey());
                 }
                 byte[] key = entries.getKey();

@@ -23,6 +23,7 @@ public final class GraphSnapshot implements AutoCloseable {
     private final KeyValueSnapshot disk;
     private final NavigableMap<byte[], byte @Nullable []> overlay;
     private final GraphScanner scanner;
+    private final PostingScanner postingScanner;
     private final AuditReader auditReader;
     private final SelectionReader selectionReader;
 
@@ -33,15 +34,10 @@ public final class GraphSnapshot implements AutoCloseable {
             NameDictionary names) {
         this.disk = disk;
         this.overlay = overlay;
-        this.scanner = new GraphScanner(
-                layout,
-                names,
-                (range, vertexLabels) -> Overlay.merge(
-                        new LabelKeys(disk, layout).scanStored(range, vertexLabels),
-                        OverlayEntries.of(overlay),
-                        range,
-                        false),
-                MAX_PAGE_ENTRIES);
+        GraphScanner.Source source = (range, vertexLabels) -> Overlay.merge(
+                new LabelKeys(disk, layout).scanStored(range, vertexLabels), OverlayEntries.of(overlay), range, false);
+        this.scanner = new GraphScanner(layout, names, source, MAX_PAGE_ENTRIES);
+        this.postingScanner = new PostingScanner(layout, names, scanner, source);
         this.selectionReader = new SelectionReader(scanner, layout, names);
         this.auditReader = new AuditReader(this, scanner, layout, names);
     }
@@ -61,11 +57,17 @@ public final class GraphSnapshot implements AutoCloseable {
      * Emits the live postings in {@code indexes} of at most {@code maxExamined} vertices, with timestamp 0.
      *
      * @param cursor null for the first page
+     * @param splitsVertices whether the page may end inside a vertex, which nodes of release 0.2.0 cannot continue
      * @return the cursor of the next page, or null after the last
      */
     public byte @Nullable [] scanPostings(
-            List<IndexDefinition> indexes, byte @Nullable [] cursor, int maxExamined, Consumer<IntentRecord> postings) {
-        return scanner.scanPostings(indexes, cursor, maxExamined, postings);
+            List<IndexDefinition> indexes,
+            byte @Nullable [] cursor,
+            int maxExamined,
+            boolean splitsVertices,
+            Consumer<IntentRecord> postings) {
+        return postingScanner.scanPage(
+                indexes, cursor, Math.clamp(maxExamined, 1, MAX_PAGE_ENTRIES), splitsVertices, postings);
     }
 
     /** Returns one page of {@code selection}. {@code cursor} is null for the first. */

@@ -1,5 +1,6 @@
 package io.stratagraph.storage.partition;
 
+import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.schema.IndexDefinition;
@@ -37,7 +38,8 @@ record PostingScanServer(PartitionHost host, SnapshotScans scans) {
             PostingScanRequest request, Function<PostingScanResponse, R> converter) {
         SnapshotScans.Scan scan = scans.find(request.scanId(), request.partitionId());
         if (scan != null) {
-            return scans.readPage(scan, () -> converter.apply(readPostings(scan, request)));
+            boolean splitsVertices = scan.featureVersion.includes(FeatureVersion.SEARCH_VALIDATION);
+            return scans.readPage(scan, () -> converter.apply(readPostings(scan, request, splitsVertices)));
         }
         PartitionLeader leader = host.findLeader(request.partitionId());
         if (leader == null) {
@@ -55,7 +57,8 @@ record PostingScanServer(PartitionHost host, SnapshotScans scans) {
         return scanPostings(request, converter);
     }
 
-    private static PostingScanResponse readPostings(SnapshotScans.Scan scan, PostingScanRequest request) {
+    private static PostingScanResponse readPostings(
+            SnapshotScans.Scan scan, PostingScanRequest request, boolean splitsVertices) {
         List<IndexDefinition> indexes = scan.schema.indexes().stream()
                 .filter(index -> request.indexIds().contains(index.id()))
                 .toList();
@@ -64,6 +67,7 @@ record PostingScanServer(PartitionHost host, SnapshotScans scans) {
                 indexes,
                 request.cursor().length == 0 ? null : request.cursor(),
                 Math.min(request.maxVertexCount(), MAX_PAGE_VERTEX_COUNT),
+                splitsVertices,
                 postings::add);
         return new PostingScanResponse.Page(scan.intentLogEnd, postings, nextCursor);
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.Schema;
@@ -15,6 +16,7 @@ import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.index.IntentBatch;
 import io.stratagraph.protocol.index.PostingScanRequest;
 import io.stratagraph.protocol.index.PostingScanResponse;
+import io.stratagraph.protocol.index.Postings;
 import io.stratagraph.protocol.index.PullRequest;
 import io.stratagraph.protocol.index.PullResponse;
 import io.stratagraph.protocol.transaction.AbortReason;
@@ -24,9 +26,14 @@ import io.stratagraph.protocol.transaction.TransactionKey;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.simulation.SimulatedNode;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -205,6 +212,65 @@ class IntentPullTest {
         }
 
         assertThat(postings).hasSize(100);
+    }
+
+    @Test
+    void continuesScanInsideAVertexInAnySnapshot() {
+        String text = IntStream.range(0, 120_000).mapToObj(index -> "w" + index).collect(Collectors.joining(" "));
+        client.commit(new Mutation.SetProperty(vertex, "body", List.of(PropertyValue.of(text))));
+        addVertices(20);
+        List<IndexDefinition> indexes = addTextIndexes();
+        Set<String> postings = new HashSet<>();
+        byte[] cursor = {};
+
+        for (int pageCount = 0; cursor != null; pageCount++) {
+            PostingScanResponse.Page page = (PostingScanResponse.Page) cluster.await(client.call(
+                    cluster.getLeader(0),
+                    IndexMethods.SCAN_POSTINGS,
+                    new PostingScanRequest(
+                            0,
+                            pageCount / 3,
+                            2,
+                            indexes.stream().map(IndexDefinition::id).toList(),
+                            cursor,
+                            1000)));
+            assertThat(page.postings().stream()
+                            .mapToInt(IntentRecord::estimateByteCount)
+                            .sum())
+                    .isLessThan(2 << 20);
+            assertThat(page.postings())
+                    .allMatch(posting ->
+                            postings.add(posting.indexId() + HexFormat.of().formatHex(Postings.encode(posting))));
+            cursor = page.nextCursor();
+        }
+
+        assertThat(postings.size()).isEqualTo(21 + 2 * 120_001);
+    }
+
+    @Test
+    void waitsForAPendingTextInsteadOfSplittingItOnTheLoop() {
+        addTextIndexes();
+        TransactionKey key = client.createKey();
+        TransactionStatus.Prepared prepared = (TransactionStatus.Prepared) client.prepare(
+                key,
+                new int[] {0, 1},
+                new Mutation.SetProperty(vertex, "body", List.of(PropertyValue.of("\ufdfa".repeat(20_000)))));
+
+        assertThat(pullFresh().pending()).isNull();
+
+        client.resolve(0, key, prepared.minCommitTimestamp());
+        cluster.runForMillis(200);
+        assertThat(pullFresh().pending()).isEmpty();
+    }
+
+    private List<IndexDefinition> addTextIndexes() {
+        List<IndexDefinition> indexes = List.of(
+                new IndexDefinition(2, "", "body", IndexType.TEXT, false, 0),
+                SCHEMA.indexes().getFirst(),
+                new IndexDefinition(1, StorageClient.LABEL, "body", IndexType.TEXT, false, 0));
+        client.setSchema(new Schema(2, 3, indexes, List.of()));
+        cluster.runForMillis(2_000);
+        return indexes;
     }
 
     private void addVertices(int count) {
