@@ -55,7 +55,10 @@ public interface RaftGroup {
     /** Returns false while the replica is recovering: its disk may be old, so it counts toward no majority. */
     boolean isActive();
 
-    /** Returns whether the replica is active and, since this process started, has led or has caught up with a leader. */
+    /**
+     * Returns whether the group can rely on this replica in place of another: it is active, has its state, and stores and applies
+     * what its leader commits without a lasting lag.
+     */
     boolean hasRejoined();
 
     /** Returns the random id that distinguishes this replica from those of other processes of the node. */

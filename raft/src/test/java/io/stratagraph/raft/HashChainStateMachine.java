@@ -34,6 +34,9 @@ final class HashChainStateMachine implements StateMachine {
     private int installGeneration;
     private boolean isLeading;
 
+    /** While set, no entry can be applied, and the end of that is never reported. */
+    boolean isLoading;
+
     HashChainStateMachine(NodeRuntime runtime, KeyValueStore store, String nodeName, int groupId, History history) {
         this.nodeName = nodeName;
         this.history = history;
@@ -81,6 +84,11 @@ final class HashChainStateMachine implements StateMachine {
     }
 
     @Override
+    public boolean prepareToApply(long index, byte[] command, Runnable onReady) {
+        return !isLoading;
+    }
+
+    @Override
     public void apply(long index, long term, byte[] command) {
         requireInvariant(index == appliedIndex + 1, "applied index=" + index + " after " + appliedIndex);
         appliedIndex = index;
@@ -125,6 +133,7 @@ final class HashChainStateMachine implements StateMachine {
     public SnapshotSink installSnapshot(long index) {
         requireInvariant(!isLeading, "installs a snapshot while leading");
         installGeneration++;
+        isLoading = false;
         SnapshotSink sink = snapshots.openSink(() -> {
             loadState();
             history.installCount++;

@@ -46,6 +46,17 @@ final class SimulatedRaftCluster {
             IntStream.range(0, histories.size()).forEach(this::openGroup);
         }
 
+        /** Restarts the process with its log and its restart records, but with empty state machines. */
+        void restartWithoutState() {
+            for (HashChainStateMachine stateMachine : stateMachines) {
+                stateMachine.isLoading = true;
+                stateMachine.deleteState();
+            }
+            simulation.await(store.flush());
+            node.kill();
+            start();
+        }
+
         void recreateGroup(int groupId) {
             host.removeGroup(groupId);
             stateMachines[groupId].deleteState();

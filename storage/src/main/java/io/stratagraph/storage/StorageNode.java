@@ -30,8 +30,10 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,7 +148,7 @@ public final class StorageNode implements AutoCloseable {
         return callLoops(loop -> loop.placement.handOffLeadership()).thenRun(() -> {});
     }
 
-    /** Returns whether all of the node's replicas are active. Thread-safe. */
+    /** Returns whether every replica that the map assigns to the node has rejoined its group. Thread-safe. */
     public boolean isReady() {
         return isReady;
     }
@@ -244,13 +246,18 @@ public final class StorageNode implements AutoCloseable {
     }
 
     private NodeStatus combineStatuses(List<NodeStatus> parts) {
-        isReady = !isClosed && isWarm && metadata.isReady() && parts.stream().allMatch(NodeStatus::ready);
+        List<NodeStatus.Replica> replicas = parts.stream()
+                .flatMap(part -> part.replicas().stream())
+                .sorted(Comparator.comparingInt(NodeStatus.Replica::partition))
+                .toList();
+        isReady = !isClosed
+                && isWarm
+                && metadata.isReady()
+                && parts.stream().allMatch(NodeStatus::ready)
+                && coversPlacements(replicas);
         return new NodeStatus(
                 isReady,
-                parts.stream()
-                        .flatMap(part -> part.replicas().stream())
-                        .sorted(Comparator.comparingInt(NodeStatus.Replica::partition))
-                        .toList(),
+                replicas,
                 0,
                 parts.stream()
                         .flatMap(part -> part.problems().stream())
@@ -259,6 +266,16 @@ public final class StorageNode implements AutoCloseable {
                 parts.stream().mapToLong(NodeStatus::syncMillis).max().orElse(0),
                 parts.stream().mapToLong(NodeStatus::queueMillis).max().orElse(0),
                 peerMonitor.getLinks());
+    }
+
+    /** A loop is ready without any replica until the node's name is admitted and it is given its partitions. */
+    private boolean coversPlacements(List<NodeStatus.Replica> replicas) {
+        Set<Integer> activePartitions = replicas.stream()
+                .filter(NodeStatus.Replica::active)
+                .map(NodeStatus.Replica::partition)
+                .collect(Collectors.toSet());
+        return firstLoop.view.getMap().findPlacements(config.name()).stream()
+                .allMatch(placement -> activePartitions.contains(placement.id()));
     }
 
     private <T> CompletableFuture<List<T>> callLoops(Function<StorageLoop, CompletableFuture<T>> operation) {

@@ -50,6 +50,7 @@ public final class ClusterView implements AutoCloseable {
     private final TransactionIds transactionIds = new TransactionIds();
     private final PartitionRouter router;
     private final ClusterSelector selector;
+    private final NodeReadiness readiness;
     private final List<Consumer<ClusterMap>> listeners = new ArrayList<>();
     private final Map<String, NodeAddress> addresses;
 
@@ -70,6 +71,7 @@ public final class ClusterView implements AutoCloseable {
         this.timestamps = new TimestampClient(runtime, this);
         this.router = new PartitionRouter(runtime, this);
         this.selector = new ClusterSelector(runtime, config);
+        this.readiness = new NodeReadiness(runtime.getLoop(), config);
         runtime.getRpc().getMembership().addRefusalListener(runtime.getLoop(), peer -> {
             if (!isReady()) {
                 selector.onPeerRefused(peer);
@@ -86,8 +88,10 @@ public final class ClusterView implements AutoCloseable {
     /** Like {@link #start(Supplier)}, for a status that is collected from several loops. */
     public void startHeartbeats(Supplier<CompletableFuture<Heartbeat>> heartbeatSupplier) {
         lastHeartbeatNanos = runtime.getLoop().getNanos();
-        runtime.getRpc()
-                .register(MetadataProtocol.PROBE_NODE, (_, _) -> CompletableFuture.completedFuture(config.name()));
+        runtime.getRpc().register(MetadataProtocol.PROBE_NODE, (_, _) -> {
+            readiness.recordProbe();
+            return CompletableFuture.completedFuture(config.name());
+        });
         runtime.getRpc()
                 .registerOneWay(RecoveryMethods.ANNOUNCE_REPLICAS, (_, replicas) -> addReplicaHints(replicas.nodes()));
         collectHeartbeat(heartbeatSupplier);
@@ -99,7 +103,7 @@ public final class ClusterView implements AutoCloseable {
             return Optional.of("no contact with the metadata leader for over %d s; run `cluster status`"
                     .formatted(MAX_SILENCE_SECONDS));
         }
-        return areReplicasReady ? Optional.empty() : Optional.of("not ready");
+        return readiness.findProblem(map, areReplicasReady);
     }
 
     /** Returns whether the metadata leader has accepted this node's last heartbeat. */
@@ -109,7 +113,12 @@ public final class ClusterView implements AutoCloseable {
 
     private void collectHeartbeat(Supplier<CompletableFuture<Heartbeat>> heartbeatSupplier) {
         if (!closed) {
-            heartbeatSupplier.get().thenAccept(heartbeat -> sendHeartbeat(heartbeat, heartbeatSupplier));
+            heartbeatSupplier.get().thenAccept(heartbeat -> {
+                NodeStatus status = heartbeat.status();
+                boolean isNodeReady = readiness.findProblem(map, status.ready()).isEmpty();
+                sendHeartbeat(
+                        Heartbeat.of(config, status.withReady(isNodeReady), heartbeat.mapVersion()), heartbeatSupplier);
+            });
         }
     }
 

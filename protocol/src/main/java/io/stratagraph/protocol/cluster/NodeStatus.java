@@ -27,10 +27,15 @@ public record NodeStatus(
     /**
      * One Raft replica.
      *
+     * @param active whether it counts toward a majority, has its state and keeps up with its leader
      * @param settled on the leader, whether the committed configuration is exactly the placement's targets
      * @param requestRate the requests per second that it serves as leader
      */
     public record Replica(int partition, boolean leader, boolean active, boolean settled, long requestRate) {}
+
+    NodeStatus withReady(boolean isReady) {
+        return new NodeStatus(isReady, replicas, indexLag, problems, syncMillis, queueMillis, links);
+    }
 
     public static NodeStatus of(boolean ready) {
         return new NodeStatus(ready, List.of(), 0, List.of());

@@ -86,7 +86,8 @@ final class PartitionSurvey {
             return null;
         }
         Cause cause;
-        if (replicas.values().stream().anyMatch(Replica::isLeader)) {
+        if (replicas.values().stream()
+                .anyMatch(replica -> replica.isLeader() && (replica.hasState() || hasCompleteReplica()))) {
             cause = Cause.RESUMING;
         } else if (canBeCreated() || canResumeWithoutLoss()) {
             cause = Collections.disjoint(awaitedNodes, voters) ? Cause.RESUMING : Cause.MINORITY_UNREACHABLE;
@@ -119,12 +120,16 @@ final class PartitionSurvey {
 
     /** Returns, by receiver, the waiver that starts {@code epoch}; none while a node may still open a longer log. */
     Map<String, Waiver> createDataLossWaiver(long epoch) {
-        if (candidate == null || !startingNodes.isEmpty()) {
+        // A receiver without a state discards its log, and is the candidate of the next poll.
+        Replica receiver = candidate != null
+                ? candidate
+                : listOpenVoters().min(Replica.LOG_ORDER).orElse(null);
+        if (receiver == null || !startingNodes.isEmpty()) {
             return Map.of();
         }
         Map<String, Long> incarnations = getVoterIncarnations();
-        incarnations.put(candidate.nodeName(), candidate.incarnation());
-        return Map.of(candidate.nodeName(), new Waiver(partition, candidate.term(), incarnations, List.of(), epoch));
+        incarnations.put(receiver.nodeName(), receiver.incarnation());
+        return Map.of(receiver.nodeName(), new Waiver(partition, receiver.term(), incarnations, List.of(), epoch));
     }
 
     private Map<String, Long> getVoterIncarnations() {
@@ -162,7 +167,10 @@ final class PartitionSurvey {
 
     /** A data partition may resume empty, but without a cluster map no node could be told what it holds. */
     private boolean canResumeWithLoss() {
-        return candidate != null && (partition != ClusterMap.METADATA_PARTITION || hasMap || candidate.lastIndex() > 0);
+        boolean mayResumeEmpty = partition != ClusterMap.METADATA_PARTITION || hasMap;
+        return candidate == null
+                ? mayResumeEmpty && listOpenVoters().findAny().isPresent()
+                : mayResumeEmpty || candidate.lastIndex() > 0;
     }
 
     private boolean hasCompleteReplica() {

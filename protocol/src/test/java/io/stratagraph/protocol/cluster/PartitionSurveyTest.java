@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * One character describes each of the nodes a, b and c: a digit is the length of an intact log, {@code L} a serving leader,
- * {@code e} an empty disk, and {@code -} an unreachable node.
+ * {@code e} an empty disk, {@code s} a log without a state, {@code S} such a replica that leads, and {@code -} an unreachable node.
  */
 class PartitionSurveyTest {
     private static final List<String> NODES = List.of("a", "b", "c");
@@ -31,6 +31,11 @@ class PartitionSurveyTest {
             5--, bc, MAJORITY_LOST
             5ee, '', MAJORITY_LOST
             eee, '', MAJORITY_LOST
+            Sss, '', MAJORITY_LOST
+            sss, '', MAJORITY_LOST
+            Sse, '', MAJORITY_LOST
+            Ss-, '', LAST_REPLICA_UNREACHABLE
+            Ss5, '', RESUMING
             ee-, c,  LAST_REPLICA_UNREACHABLE
             """)
     void namesTheCause(String states, String declaredNodes, String expected) {
@@ -41,7 +46,7 @@ class PartitionSurveyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"35-, b", "e-1, c", "44e, a", "eee, a"})
+    @CsvSource({"35-, b", "e-1, c", "44e, a", "eee, a", "sss, a", "sse, c"})
     void resumesFromTheLongestLog(String states, String expectedNode) {
         assertThat(createSurvey(states).createDataLossWaiver(1)).containsOnlyKeys(expectedNode);
     }
@@ -67,6 +72,9 @@ class PartitionSurveyTest {
     private static Replica createReplica(String name, char state) {
         if (state == 'e') {
             return new Replica(name, 0, 1, 0, 0, 0, 0, List.of(), false, false, false, true, false);
+        }
+        if (state == 's' || state == 'S') {
+            return new Replica(name, 0, 1, 0, 1, 1, 9, NODES, state == 'S', false, true, false, false);
         }
         boolean isLeader = state == 'L';
         return new Replica(

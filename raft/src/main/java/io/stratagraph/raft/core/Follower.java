@@ -32,6 +32,10 @@ final class Follower {
         return leaderName;
     }
 
+    long getLeaderCommitIndex() {
+        return leaderCommitIndex;
+    }
+
     boolean hasAcceptedEntries() {
         return verifiedIndex > 0;
     }
@@ -41,6 +45,7 @@ final class Follower {
         if (isAddressed) {
             activationIndex = Math.max(activationIndex, append.activationIndex());
         }
+        leaderCommitIndex = Math.max(leaderCommitIndex, append.commitIndex());
         long index = append.previousIndex();
         if (!log.contains(index, append.previousTerm())) {
             long hintIndex = Math.max(log.getBaseIndex(), log.findLastIndex(index, append.previousTerm()));

@@ -40,6 +40,8 @@ public final class Replica {
     private final ReplicaLog log;
     private final ReplicaEffects effects;
     private final Waivers waivers = new Waivers();
+    private final LagMonitor storeLag = new LagMonitor(Timing.MAX_STORE_LAG_TICKS);
+    private final LagMonitor applyLag = new LagMonitor(Timing.MAX_APPLY_LAG_TICKS);
     private final HistoryCheck history;
     private final Elector elector;
 
@@ -161,6 +163,7 @@ public final class Replica {
 
     public void tick(boolean isHeartbeatTick) {
         waivers.tick();
+        measureLag();
         if (leader != null) {
             leader.tick(isHeartbeatTick);
         } else {
@@ -208,7 +211,15 @@ public final class Replica {
     }
 
     public void acceptDataLoss(Survivors survivors, long epoch) {
-        elector.campaignAfterDataLoss(survivors, epoch);
+        if (hasState()) {
+            elector.campaignAfterDataLoss(survivors, epoch);
+        } else if (!isDiscardingState
+                && survivors.term() == getTerm()
+                && survivors.incarnations().getOrDefault(name, Message.ANY_INCARNATION) == incarnation) {
+            // No survivor has a state to which its log applies, so the next call resumes the group empty.
+            stepDown("it discards its history");
+            discardHistory();
+        }
     }
 
     /** Returns true if the install may begin; the state machine then counts as missing until it has finished. */
@@ -286,8 +297,24 @@ public final class Replica {
         return activationIndex > 0;
     }
 
+    /** See {@link io.stratagraph.raft.RaftGroup#hasRejoined}. */
     public boolean hasRejoined() {
-        return isActive() && !isResuming;
+        return isActiveWithState() && storeLag.isCaughtUp() && applyLag.isCaughtUp();
+    }
+
+    private boolean isActiveWithState() {
+        return isActive() && !isResuming && hasState();
+    }
+
+    private void measureLag() {
+        if (!isActiveWithState()) {
+            storeLag.reset();
+            applyLag.reset();
+        } else if (leader != null || follower != null) {
+            long targetIndex = follower == null ? commitIndex : Math.max(commitIndex, follower.getLeaderCommitIndex());
+            storeLag.tick(Math.min(commitIndex, log.getDurableIndex()), targetIndex);
+            applyLag.tick(appliedIndex, targetIndex);
+        }
     }
 
     public long getActivationIndex() {

@@ -46,6 +46,12 @@ public final class Timing {
     /** A follower is caught up when it has applied what was committed this long, or up to twice this long, ago. */
     static final int CAUGHT_UP_TICKS = 12;
 
+    /** A replica is not ready while it stores committed entries later than this, since commits may soon depend on it. */
+    static final int MAX_STORE_LAG_TICKS = 40;
+
+    /** A replica is not ready while it applies committed entries later than this. The largest entries take seconds. */
+    static final int MAX_APPLY_LAG_TICKS = 200;
+
     static final int TRANSFER_TICKS = 12;
     static final int SNAPSHOT_RETRY_TICKS = 6;
 

@@ -80,10 +80,11 @@ final class PartitionReplica implements StateMachine {
         return group;
     }
 
-    /** Returns whether the replica is active, and its partition is not known to wait for a recovery epoch. */
+    /** Returns whether the replica has rejoined its group, and its partition waits for no recovery epoch. */
     boolean isReady() {
         return group.hasRejoined()
-                && (loaded == null || loaded.state.getEpochState().getStatus() == RecoveryMethods.Status.SERVING);
+                && loaded != null
+                && loaded.state.getEpochState().getStatus() == RecoveryMethods.Status.SERVING;
     }
 
     @Nullable

@@ -169,12 +169,11 @@ public final class PlacementAgent implements AutoCloseable {
     }
 
     private NodeStatus.Replica describeReplica(RaftGroup group) {
-        GroupStatus status = group.getStatus();
         boolean isLeader = group.isLeaderReady();
         return new NodeStatus.Replica(
                 group.getGroupId(),
                 isLeader,
-                status.isActive(),
+                group.hasRejoined(),
                 isLeader && view.isReady() && createReconciler(group).isSettled(),
                 getState(group).requestRate);
     }

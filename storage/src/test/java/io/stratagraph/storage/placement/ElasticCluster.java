@@ -98,12 +98,24 @@ final class ElasticCluster {
         SimulatedNode machine = machines.get(name);
         StorageNode node = new StorageNode(
                 machine.start(),
-                createConfig(machine, NodeRole.STORAGE),
+                createConfig(name, machine, NodeRole.STORAGE),
                 RaftOptions.MINIMAL,
                 PartitionOptions.DEFAULT,
                 REBUILD_DELAY);
         storageNodes.put(name, node);
         node.start();
+    }
+
+    /** Stops the node, and starts it under the same name on a machine with another address. */
+    void moveNode(String name, boolean keepsDisk) {
+        SimulatedNode previous = machines.get(name);
+        previous.kill();
+        SimulatedNode machine = simulation.addNode(previous.getName() + "-moved");
+        if (keepsDisk) {
+            machine.restoreDisk(previous.captureDisk());
+        }
+        machines.put(name, machine);
+        startNode(name);
     }
 
     /** Returns a view that knows only the configured metadata voters. */
@@ -249,7 +261,11 @@ final class ElasticCluster {
     }
 
     private NodeConfig createConfig(SimulatedNode node, NodeRole role) {
-        NodeInfo info = new NodeInfo(node.getName(), role, node.getAddress(), node.getAddress(), "");
+        return createConfig(node.getName(), node, role);
+    }
+
+    private NodeConfig createConfig(String name, SimulatedNode node, NodeRole role) {
+        NodeInfo info = new NodeInfo(name, role, node.getAddress(), node.getAddress(), "");
         return new NodeConfig(info, metadataVoters, shape, 16 << 20);
     }
 }
