@@ -36,7 +36,8 @@ public interface StateMachine {
     /**
      * Returns whether the committed entry at {@code index} can be applied without blocking, and otherwise starts to load what it
      * reads. Called for each entry of a run, in order and perhaps repeatedly; those before the first false result are then
-     * applied at once. If that is the first entry of the run, {@code onReady} must run later, when asking again is useful.
+     * applied at once. If that is the first entry of the run, {@code onReady} should run when asking again is useful;
+     * otherwise the next call follows after half a second.
      */
     default boolean prepareToApply(long index, byte[] command, Runnable onReady) {
         return true;

@@ -24,6 +24,9 @@ final class EntryApplier {
 
     private static final int EAGER_APPLY_TICKS = 20;
 
+    /** A state that a snapshot has replaced never reports the end of its load, so no wait depends on that report. */
+    private static final int MAX_LOAD_WAIT_TICKS = 10;
+
     private final HostedGroup group;
     private final DefaultRaftHost host;
     private final EventLoop loop;
@@ -38,8 +41,8 @@ final class EntryApplier {
     /** While positive, reads may be waiting for this follower, so it collects no entries. */
     private int eagerApplyTicks;
 
-    /** Set while the state machine loads what the next entry reads. */
-    private boolean isApplyLoading;
+    /** Positive while the state machine loads what the next entry reads: the ticks until it is asked again. */
+    private int loadWaitTicks;
 
     EntryApplier(HostedGroup group, DefaultRaftHost host, EventLoop loop, GroupLog log, StateMachine stateMachine) {
         this.group = group;
@@ -58,6 +61,7 @@ final class EntryApplier {
     /** Makes the collected entries due. */
     void tick() {
         eagerApplyTicks = Math.max(0, eagerApplyTicks - 1);
+        loadWaitTicks = Math.max(0, loadWaitTicks - 1);
         if (hasEntriesToApply()) {
             dueIndex = getApplicableIndex();
             group.requestFlush();
@@ -94,7 +98,7 @@ final class EntryApplier {
     }
 
     private void runApplyTask() {
-        boolean canApply = !isApplyLoading && hasEntriesToApply() && stateMachine.isReadyToApply();
+        boolean canApply = loadWaitTicks == 0 && hasEntriesToApply() && stateMachine.isReadyToApply();
         if (canApply) {
             group.endOutdatedLeadership();
             applyEntries();
@@ -109,7 +113,7 @@ final class EntryApplier {
         int maxBytes = loop.getSliceWorkUnits() * APPLY_BYTES_PER_WORK_UNIT;
         long index = replica.getAppliedIndex();
         List<LogEntry> entries = selectPreparedEntries(index + 1, maxBytes);
-        isApplyLoading = entries.isEmpty();
+        loadWaitTicks = entries.isEmpty() ? MAX_LOAD_WAIT_TICKS : 0;
         for (LogEntry entry : entries) {
             stateMachine.apply(++index, entry.term(), entry.command());
             LogEntry.Activation activation = entry.activation();
@@ -131,7 +135,7 @@ final class EntryApplier {
     private List<LogEntry> selectPreparedEntries(long firstIndex, int maxBytes) {
         List<LogEntry> entries = log.getEntries(firstIndex, getApplicableIndex(), maxBytes);
         Runnable onReady = () -> {
-            isApplyLoading = false;
+            loadWaitTicks = 0;
             group.requestFlush();
         };
         int readyCount = 0;
