@@ -139,6 +139,14 @@ public record ClusterMap(
                 .orElse(null);
     }
 
+    /** Returns the nodes that are lost or removed. */
+    public List<String> listExpelledNames() {
+        return decommissions.stream()
+                .filter(decommission -> decommission.state() != Decommission.State.DRAINING)
+                .map(Decommission::nodeName)
+                .toList();
+    }
+
     /** Returns how many of {@code targets}, apart from {@code excluded}, are in the zone of {@code nodeName}. */
     public int countZonePeers(List<String> targets, String nodeName, @Nullable String excluded) {
         String zone = getZone(nodeName);

@@ -50,6 +50,7 @@ public final class ClusterView implements AutoCloseable {
     private final TransactionIds transactionIds = new TransactionIds();
     private final PartitionRouter router;
     private final ClusterSelector selector;
+    private final ExpelledNodes expelledNodes;
     private final NodeReadiness readiness;
     private final List<Consumer<ClusterMap>> listeners = new ArrayList<>();
     private final Map<String, NodeAddress> addresses;
@@ -71,6 +72,7 @@ public final class ClusterView implements AutoCloseable {
         this.timestamps = new TimestampClient(runtime, this);
         this.router = new PartitionRouter(runtime, this);
         this.selector = new ClusterSelector(runtime, config);
+        this.expelledNodes = new ExpelledNodes(runtime);
         this.readiness = new NodeReadiness(runtime.getLoop(), config);
         runtime.getRpc().getMembership().addRefusalListener(runtime.getLoop(), peer -> {
             if (!isReady()) {
@@ -93,7 +95,9 @@ public final class ClusterView implements AutoCloseable {
             return CompletableFuture.completedFuture(config.name());
         });
         runtime.getRpc()
-                .registerOneWay(RecoveryMethods.ANNOUNCE_REPLICAS, (_, replicas) -> addReplicaHints(replicas.nodes()));
+                .registerOneWay(
+                        RecoveryMethods.ANNOUNCE_REPLICAS, (_, replicas) -> onReplicasAnnounced(replicas.nodes()));
+        expelledNodes.registerHandler(config.name());
         collectHeartbeat(heartbeatSupplier);
     }
 
@@ -301,6 +305,25 @@ public final class ClusterView implements AutoCloseable {
                                 : error));
     }
 
+    private void onReplicasAnnounced(List<NodeInfo> nodes) {
+        nodes.forEach(node -> expelledNodes.notifyIfExpelled(node.name(), node.address()));
+        addReplicaHints(nodes);
+    }
+
+    /** Until the next map arrives, ignores the nodes that {@code knownMap} lists as lost or removed. */
+    public void ignoreExpelledNodes(ClusterMap knownMap) {
+        expelledNodes.update(knownMap);
+    }
+
+    boolean isExpelled(String nodeName) {
+        return expelledNodes.contains(nodeName);
+    }
+
+    /** An expelled node may lead a metadata partition that has lost the decommission, and so keep this view from a leader. */
+    void notifyExpelledNodes() {
+        addresses.forEach(expelledNodes::notifyIfExpelled);
+    }
+
     /** Adds nodes that are said to hold the metadata partition to those that are asked for a timestamp. */
     public void addReplicaHints(List<NodeInfo> nodes) {
         for (NodeInfo node : nodes) {
@@ -325,6 +348,7 @@ public final class ClusterView implements AutoCloseable {
         Set<String> candidates = new LinkedHashSet<>(config.metadataVoters().keySet());
         candidates.addAll(map.metadata().replicas());
         candidates.addAll(hintedReplicas);
+        candidates.removeIf(this::isExpelled);
         return candidates;
     }
 
@@ -363,6 +387,7 @@ public final class ClusterView implements AutoCloseable {
             }
         }
         map = newMap;
+        expelledNodes.update(newMap);
         hintedReplicas.clear();
         if (newMap.isPlaced()) {
             router.update(newMap);

@@ -97,10 +97,7 @@ public final class MajorityRecovery {
         }
 
         Progress assessPartitions(boolean sendsWaivers) {
-            List<String> expelledNodes = map.decommissions().stream()
-                    .filter(decommission -> decommission.state() != Decommission.State.DRAINING)
-                    .map(Decommission::nodeName)
-                    .toList();
+            List<String> expelledNodes = map.listExpelledNames();
             Map<Outage, List<Integer>> partitionsByOutage = new LinkedHashMap<>();
             for (int partition = ClusterMap.METADATA_PARTITION; partition < map.getPartitionCount(); partition++) {
                 List<String> placedNodes = map.getPlacement(partition).replicas();
@@ -253,6 +250,7 @@ public final class MajorityRecovery {
         private CompletableFuture<Void> fetchMap() {
             return listReplicas()
                     .filter(replica -> replica.partition() == ClusterMap.METADATA_PARTITION && replica.isServing())
+                    .filter(replica -> !view.isExpelled(replica.nodeName()))
                     .max(Replica.LOG_ORDER)
                     .map(leader -> callNode(leader.nodeName(), MetadataProtocol.GET_STATUS, status -> {
                         map = status.map();

@@ -34,6 +34,10 @@ public final class RecoveryMethods {
                     39, "recovery.announceReplicas", MetadataReplicas.class, Void.class)
             .withWorkClass(WorkClass.COMMIT);
 
+    /** Tells the named node that it was decommissioned, since it may know no current member. One-way, from feature version 3. */
+    public static final RpcMethod<String, Void> EXPEL_NODE =
+            RpcMethod.of(33, "recovery.expelNode", String.class, Void.class).withWorkClass(WorkClass.COMMIT);
+
     private RecoveryMethods() {}
 
     /** The nodes that hold the metadata partition, according to its leader. */

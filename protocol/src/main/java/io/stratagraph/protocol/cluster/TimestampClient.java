@@ -207,7 +207,7 @@ final class TimestampClient {
                     batch.backOff(Math.max(MIN_ROUND_TIMEOUT_NANOS, 2 * lastRoundNanos), MAX_ROUND_TIMEOUT_NANOS);
             for (String name : replicas) {
                 NodeAddress address = view.findAddress(name);
-                if (address == null) {
+                if (address == null || view.isExpelled(name)) {
                     continue;
                 }
                 unreachedNames.add(name);
@@ -266,6 +266,7 @@ final class TimestampClient {
                     if (grant != null
                             && !isSuperseded(grant)
                             && isConfirmed(grant, reply.response.term())
+                            && !view.isExpelled(reply.nodeName)
                             && view.admitsFormat(grant.map())) {
                         acceptGrant(reply.nodeName, grant);
                         return;
@@ -335,6 +336,7 @@ final class TimestampClient {
                 loop.schedule(batch.backOff(MIN_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS), new Round(batch)::start);
                 return;
             }
+            view.notifyExpelledNodes();
             finishBatch();
             StratagraphException error = StratagraphException.retryable(
                     "The metadata partition has no confirmed leader: of voters=%s, only %s responded. `cluster status` says what to do."

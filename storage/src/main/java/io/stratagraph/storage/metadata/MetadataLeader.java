@@ -289,8 +289,7 @@ final class MetadataLeader {
     }
 
     private static boolean isExpelled(ClusterMap map, String nodeName) {
-        Decommission.State state = map.findDecommissionState(nodeName);
-        return state == Decommission.State.LOST || state == Decommission.State.REMOVED;
+        return map.listExpelledNames().contains(nodeName);
     }
 
     private void announceReplicas() {

@@ -89,6 +89,7 @@ public final class MetadataService implements AutoCloseable {
         this.storedMap = new StoredMap(store, appendByte(keyPrefix, STORED_MAP_KEY_SUFFIX), config.name());
         byte[] stored = store.get(directoryKey);
         this.directory = stored == null ? new Directory(0, List.of()) : DIRECTORY_CODEC.fromBytes(stored);
+        view.ignoreExpelledNodes(storedMap.getMap());
         view.addReplicaHints(directory.replicas());
         if (stored == null && config.metadataVoters().containsKey(config.name())) {
             openReplica(List.copyOf(config.metadataVoters().keySet()));

@@ -18,11 +18,14 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A partition whose majority is lost or empty is named to the operator, and resumes only with their consent. */
 @Tag("slow")
 class DataLossConsentTest {
     private static final int WRITE_SNAPSHOT_METHOD_ID = 3;
+    private static final int EXPEL_NODE_METHOD_ID = 33;
 
     private ElasticCluster cluster;
 
@@ -206,6 +209,38 @@ class DataLossConsentTest {
         cluster.simulation.runFor(Duration.ofSeconds(10));
         assertThat(listGroups()).noneMatch(RaftGroup::isLeader);
         assertThat(listCauses()).containsOnly(Cause.MINORITY_UNREACHABLE);
+    }
+
+    @ParameterizedTest(name = "isNoticeLost={0}")
+    @ValueSource(booleans = {false, true})
+    void decommissionedMajorityThatReturnsHasNoEffect(boolean isNoticeLost) {
+        startCluster(3);
+        List<String> lostNames = List.of("storage1", "storage2");
+        lostNames.forEach(name -> cluster.machines.get(name).kill());
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        cluster.acceptDataLoss("storage1", "storage2");
+        cluster.addNode();
+        cluster.addNode();
+        cluster.decommission("storage1", "storage2");
+        cluster.waitUntilSettled();
+        ClusterMap recovered = cluster.getMap();
+
+        cluster.simulation
+                .getNetwork()
+                .addInterceptor(message -> isNoticeLost && message.getMethod().id() == EXPEL_NODE_METHOD_ID);
+        cluster.machines.get("storage3").kill();
+        cluster.machines.get("storage4").kill();
+        lostNames.forEach(cluster::startNode);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        cluster.startNode("storage4");
+        cluster.simulation.runFor(Duration.ofSeconds(8));
+
+        assertThat(cluster.getMap().decommissions()).isEqualTo(recovered.decommissions());
+        assertThat(cluster.storageNodes.get("storage4").getRaftHost().getGroups())
+                .hasSameSizeAs(recovered.findPlacements("storage4"));
+        assertThat(lostNames).allMatch(name -> cluster.machines.get(name).isRunning() == isNoticeLost);
+        cluster.takeLongestCommitGap();
+        assertThat(cluster.takeLongestCommitGap()).isLessThan(Duration.ofSeconds(1));
     }
 
     private void startCluster(int storageCount) {
