@@ -12,7 +12,9 @@ import io.stratagraph.protocol.index.KeyRange;
 import io.stratagraph.protocol.index.KeyRanges;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -22,6 +24,7 @@ import java.util.stream.IntStream;
  */
 final class WordSearch {
     private static final int MAX_WORD_COUNT = 64;
+    private static final int MAX_OPERAND_LENGTH = 32_768;
     private static final int MAX_PROBED_TERM_COUNT = 3;
     private static final int MIN_LENGTH_FOR_ONE_EDIT = 3;
     private static final int MIN_LENGTH_FOR_TWO_EDITS = 6;
@@ -56,15 +59,20 @@ final class WordSearch {
 
     private final List<Alternative> alternatives;
 
-    /** Throws {@code INVALID_REQUEST} for too many words. */
+    /** Throws {@code INVALID_REQUEST} for too many words or characters. */
     WordSearch(String mode, String operand) {
+        if (operand.length() > MAX_OPERAND_LENGTH) {
+            throw StratagraphException.invalidRequest("search parameter '%s' has length=%d, above maxLength=%d"
+                    .formatted(mode, operand.length(), MAX_OPERAND_LENGTH));
+        }
         alternatives = Words.listSegmentations(operand).stream()
                 .map(words -> createAlternative(mode, words))
                 .toList();
     }
 
     boolean matches(String value) {
-        List<Word> words = Words.listWords(value);
+        Set<Word> words = new LinkedHashSet<>();
+        Words.forEachWord(value, words::add);
         return alternatives.stream()
                 .anyMatch(alternative -> alternative.conditions().stream()
                         .allMatch(condition -> words.stream().anyMatch(condition)));

@@ -79,6 +79,12 @@ class WordSearchTest {
     }
 
     @Test
+    void refusesLongOperandBeforeSplittingIt() {
+        assertThatThrownBy(() -> new WordSearch("fuzzy", "\ufdfa".repeat(40_000)))
+                .hasMessageContaining("length=40000");
+    }
+
+    @Test
     void findsRandomTextByEveryNormalFormAndCase() {
         Random random = new Random(1);
         List<String> pieces = List.of(

@@ -116,11 +116,13 @@ public final class Words {
         }
     }
 
-    /** Returns the words of all segmentations, possibly with repeats. */
-    public static List<Word> listWords(String text) {
-        return isPlainAscii(text)
-                ? splitAtSpaces(text.toLowerCase(Locale.ROOT))
-                : listSegmentations(text).stream().flatMap(List::stream).toList();
+    /** Visits the words of all segmentations, possibly with repeats. */
+    public static void forEachWord(String text, Consumer<Word> action) {
+        if (isPlainAscii(text)) {
+            splitAtSpaces(text.toLowerCase(Locale.ROOT)).forEach(action);
+        } else {
+            emitSegmentations(text, action, action);
+        }
     }
 
     /** Returns whether the rules only split {@code text} at its spaces and change its case. */
@@ -145,12 +147,7 @@ public final class Words {
     /** Returns the distinct terms of {@link KeyFormat#CANONICAL}. */
     static List<String> listTerms(String text) {
         Set<String> terms = new LinkedHashSet<>();
-        Consumer<Word> collector = word -> terms.addAll(word.listTerms());
-        if (isPlainAscii(text)) {
-            listWords(text).forEach(collector);
-        } else {
-            emitSegmentations(text, collector, collector);
-        }
+        forEachWord(text, word -> terms.addAll(word.listTerms()));
         return List.copyOf(terms);
     }
 

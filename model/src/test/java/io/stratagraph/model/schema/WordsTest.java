@@ -2,6 +2,7 @@ package io.stratagraph.model.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -10,7 +11,9 @@ class WordsTest {
     void splitsPlainTextAsTheSegmentationRulesDo() {
         for (String text : List.of(
                 "", "  ", "7 High  STREET ", "I a1 1a 007 a a", "3.5 o'clock a_b", "x".repeat(255), "x".repeat(256))) {
-            assertThat(Words.listWords(text))
+            List<Word> words = new ArrayList<>();
+            Words.forEachWord(text, words::add);
+            assertThat(words)
                     .isEqualTo(Words.listSegmentations(text).stream()
                             .flatMap(List::stream)
                             .toList());

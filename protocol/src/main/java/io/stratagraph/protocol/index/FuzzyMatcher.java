@@ -2,11 +2,11 @@ package io.stratagraph.protocol.index;
 
 import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.model.schema.IndexKeys;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.LevenshteinAutomata;
-import org.apache.lucene.util.automaton.Operations;
 import org.apache.lucene.util.automaton.Transition;
 import org.jspecify.annotations.Nullable;
 
@@ -14,17 +14,50 @@ import org.jspecify.annotations.Nullable;
 public final class FuzzyMatcher {
     private static final int NO_STATE = -1;
 
-    /** One per spelling; deterministic, over code points. */
-    private final List<Automaton> automata;
+    /** Building an automaton takes quadratic time, so it covers only this many code points of its spelling. */
+    private static final int AUTOMATON_LENGTH = 24;
+
+    /** For this many code points of a word, no edit reaches the end of a shortened spelling. */
+    private static final int SKIPPING_LENGTH = AUTOMATON_LENGTH - 2 * FuzzyWord.MAX_EDIT_COUNT;
+
+    private final List<int[]> spellings;
+    private final int maxEditCount;
+
+    /** One per spelling, once a scan needs them; deterministic, over code points. */
+    private final List<Automaton> automata = new ArrayList<>();
 
     public FuzzyMatcher(FuzzyWord fuzzyWord) {
-        automata = fuzzyWord.spellings().stream()
-                .map(spelling -> new LevenshteinAutomata(spelling, true).toAutomaton(fuzzyWord.maxEditCount()))
+        spellings = fuzzyWord.spellings().stream()
+                .map(spelling -> spelling.codePoints().toArray())
                 .toList();
+        maxEditCount = fuzzyWord.maxEditCount();
     }
 
     public boolean matchesWord(String word) {
-        return automata.stream().anyMatch(automaton -> Operations.run(automaton, word));
+        int[] codePoints = word.codePoints().toArray();
+        return spellings.stream().anyMatch(spelling -> isWithinEdits(spelling, 0, codePoints, 0, maxEditCount));
+    }
+
+    /** Compares the suffixes from the two start offsets, by trying each edit at their first difference. */
+    private static boolean isWithinEdits(int[] left, int leftStart, int[] right, int rightStart, int editCount) {
+        if (Math.abs((left.length - leftStart) - (right.length - rightStart)) > editCount) {
+            return false;
+        }
+        int commonCount = Arrays.mismatch(left, leftStart, left.length, right, rightStart, right.length);
+        int leftNext = leftStart + commonCount + 1;
+        int rightNext = rightStart + commonCount + 1;
+        if (commonCount < 0 || leftNext > left.length || rightNext > right.length) {
+            return true;
+        }
+        boolean isTransposed = leftNext < left.length
+                && rightNext < right.length
+                && left[leftNext] == right[rightNext - 1]
+                && left[leftNext - 1] == right[rightNext];
+        return editCount > 0
+                && (isWithinEdits(left, leftNext, right, rightNext, editCount - 1)
+                        || isWithinEdits(left, leftNext - 1, right, rightNext, editCount - 1)
+                        || isWithinEdits(left, leftNext, right, rightNext - 1, editCount - 1)
+                        || (isTransposed && isWithinEdits(left, leftNext + 1, right, rightNext + 1, editCount - 1)));
     }
 
     /** Returns whether the word key with which {@code bytes} begin matches. */
@@ -38,12 +71,19 @@ public final class FuzzyMatcher {
      */
     public byte @Nullable [] findSkipTarget(byte[] posting) {
         String word = IndexKeys.decodeString(posting);
+        if (matchesWord(word)) {
+            return null;
+        }
+        if (automata.isEmpty()) {
+            for (int[] spelling : spellings) {
+                String prefix = new String(spelling, 0, Math.min(spelling.length, AUTOMATON_LENGTH));
+                automata.add(new LevenshteinAutomata(prefix, true).toAutomaton(maxEditCount));
+            }
+        }
         byte[] lowestTarget = null;
         for (Automaton automaton : automata) {
             byte[] target = findSkipTarget(automaton, word, posting);
-            if (target == null) {
-                return null;
-            }
+
             if (lowestTarget == null || Arrays.compareUnsigned(target, lowestTarget) < 0) {
                 lowestTarget = target;
             }
@@ -51,9 +91,9 @@ public final class FuzzyMatcher {
         return lowestTarget;
     }
 
-    private static byte @Nullable [] findSkipTarget(Automaton automaton, String word, byte[] posting) {
+    private static byte[] findSkipTarget(Automaton automaton, String word, byte[] posting) {
         int state = 0;
-        for (int offset = 0; offset < word.length(); ) {
+        for (int offset = 0, count = 0; offset < word.length() && count < SKIPPING_LENGTH; count++) {
             int codePoint = word.codePointAt(offset);
             int nextState = automaton.step(state, codePoint);
             if (nextState == NO_STATE) {
@@ -62,7 +102,7 @@ public final class FuzzyMatcher {
             state = nextState;
             offset += Character.charCount(codePoint);
         }
-        return automaton.isAccept(state) ? null : KeyPrefixes.getPrefixEnd(Postings.getKey(posting));
+        return KeyPrefixes.getPrefixEnd(Postings.getKey(posting));
     }
 
     /** Returns the next prefix that can match, when the character at {@code offset} has no transition. */
