@@ -89,8 +89,9 @@ public final class SchemaFile {
     public static String format(SchemaReport schema) {
         StringBuilder text = new StringBuilder(INDEXES + (schema.indexes().isEmpty() ? ": []\n" : ":\n"));
         for (SchemaReport.Index index : schema.indexes()) {
-            text.append("  - {%sproperty: %s, type: %s%s}%s\n"
+            text.append("  %s- {%sproperty: %s, type: %s%s}%s\n"
                     .formatted(
+                            isOutgoing(index, schema.indexes()) ? "# " : "",
                             index.label().isEmpty() ? "" : "label: " + quoteName(index.label()) + ", ",
                             quoteName(index.property()),
                             index.type(),
@@ -115,10 +116,22 @@ public final class SchemaFile {
         return text.toString();
     }
 
+    /** Returns whether {@code index} is being dropped or replaced, so that it is no part of the requested schema. */
+    private static boolean isOutgoing(SchemaReport.Index index, List<SchemaReport.Index> indexes) {
+        return index.state().equals(SchemaReport.Index.DROPPING)
+                || (index.state().equals(SchemaReport.Index.READY)
+                        && indexes.stream()
+                                .anyMatch(other -> other.state().equals(SchemaReport.Index.BUILDING)
+                                        && other.label().equals(index.label())
+                                        && other.property().equals(index.property())));
+    }
+
     private static String quoteName(String name) {
         return PLAIN_NAME.matcher(name).matches()
                 ? name
-                : TextNode.valueOf(name).toString();
+                : UNPRINTABLE
+                        .matcher(TextNode.valueOf(name).toString())
+                        .replaceAll(match -> "\\\\U%08x".formatted(match.group().codePointAt(0)));
     }
 
     private static <T> List<T> parseList(JsonNode root, String key, BiFunction<JsonNode, String, T> entryParser) {

@@ -32,6 +32,23 @@ class SchemaFileTest {
     }
 
     @Test
+    void showsOutgoingIndexesAsComments() {
+        String text = SchemaFile.format(new SchemaReport(
+                1,
+                List.of(
+                        new SchemaReport.Index("account", "email", "string", false, "ready"),
+                        new SchemaReport.Index("account", "email", "string", true, "building"),
+                        new SchemaReport.Index("account", "phone", "string", true, "dropping")),
+                List.of(),
+                List.of(),
+                List.of()));
+
+        assertThat(text).contains("# building", "# dropping");
+        assertThat(SchemaFile.parse(text, "schema.yaml").indexes())
+                .containsExactly(new SchemaSpec.Index("account", "email", IndexType.STRING, true));
+    }
+
+    @Test
     void resolvesAliases() {
         String yaml = """
                 indexes:
@@ -56,7 +73,17 @@ class SchemaFileTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"card", "no", "007", "a: {b}, #c", "quote\"\\", "line\nbreak", "straße"})
+    @ValueSource(
+            strings = {
+                "card",
+                "no",
+                "007",
+                "a: {b}, #c",
+                "quote\"\\",
+                "line\nbreak",
+                "straße",
+                "a\uFFFE\u0085\u2028\u007F\uDB40\uDC01"
+            })
     void readsWhatShowPrints(String name) {
         SchemaReport report = new SchemaReport(
                 1,

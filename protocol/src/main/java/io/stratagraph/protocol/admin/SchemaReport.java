@@ -19,6 +19,8 @@ public record SchemaReport(
     /** An index. {@code label} is empty if it covers all vertices; {@code state} is {@code ready}, {@code building} or {@code dropping}. */
     public record Index(String label, String property, String type, boolean unique, String state) {
         public static final String READY = "ready";
+        public static final String BUILDING = "building";
+        public static final String DROPPING = "dropping";
 
         static Index of(IndexDefinition index) {
             return new Index(
@@ -26,7 +28,7 @@ public record SchemaReport(
                     index.property(),
                     index.type().getName(),
                     index.unique(),
-                    index.isBuilding() ? "building" : index.isDropping() ? "dropping" : READY);
+                    index.isBuilding() ? BUILDING : index.isDropping() ? DROPPING : READY);
         }
     }
 

@@ -20,6 +20,7 @@ final class DropGuard {
     static List<String> listLostEntries(Schema schema, SchemaSpec target, boolean keepExisting) {
         return Stream.of(
                         schema.indexes().stream()
+                                .filter(existing -> !isReplacedAsRequested(existing, schema, target))
                                 .filter(existing -> target.indexes().stream()
                                         .noneMatch(index -> preservesIndex(index, existing, keepExisting)))
                                 .map(SchemaChange::describeIndex),
@@ -42,6 +43,12 @@ final class DropGuard {
                         keepExisting
                                 ? "remove the entries that replace them from the file"
                                 : "add them to the file or use --keep-existing"));
+    }
+
+    /** The change that began the replacement had the consent. */
+    private static boolean isReplacedAsRequested(IndexDefinition existing, Schema schema, SchemaSpec target) {
+        return schema.findIndexVersions(existing.label(), existing.property()).stream()
+                .anyMatch(version -> version.isBuilding() && target.indexes().contains(SchemaSpec.Index.of(version)));
     }
 
     private static boolean preservesIndex(SchemaSpec.Index index, IndexDefinition existing, boolean keepExisting) {

@@ -32,6 +32,17 @@ class DropGuardTest {
     }
 
     @Test
+    void continuingAnInterruptedReplacementNeedsNoFurtherConsent() {
+        Schema building = UNIQUE.applyTo(Schema.EMPTY);
+        Schema interrupted = PLAIN.applyTo(
+                building.withIndexes(List.of(building.indexes().getFirst().withReadyTimestamp(1))));
+
+        assertThat(interrupted.indexes()).hasSize(2);
+        assertThat(DropGuard.listLostEntries(interrupted, PLAIN, false)).isEmpty();
+        assertThat(DropGuard.listLostEntries(interrupted, TEXT, false)).hasSize(1);
+    }
+
+    @Test
     void replacingEdgeOrderNeedsConsent() {
         SchemaSpec byTime = new SchemaSpec(List.of(), List.of(new EdgeOrder("paid", "time")));
         SchemaSpec byAmount = new SchemaSpec(List.of(), List.of(new EdgeOrder("paid", "amount")));
