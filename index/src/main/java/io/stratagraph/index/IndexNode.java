@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -161,6 +162,11 @@ public final class IndexNode implements AutoCloseable {
         if (closed) {
             return;
         }
+        for (int shardId : List.copyOf(replicas.keySet())) {
+            if (map.listAllShards().stream().noneMatch(shard -> shard.id() == shardId)) {
+                closeReplica(shardId, Objects.requireNonNull(replicas.get(shardId)));
+            }
+        }
         for (ShardPlacement shard : map.listAllShards()) {
             boolean assigned = map.recovery().isServing()
                     && shard.replicas().contains(view.getConfig().name());
@@ -174,7 +180,8 @@ public final class IndexNode implements AutoCloseable {
                 closeReplica(shard.id(), replica);
             } else if (assigned && !closingShardIds.contains(shard.id())) {
                 ShardStore.deleteIfForeign(store, shard);
-                ShardReplica opened = new ShardReplica(runtime, view, store, shard, metrics, this::updateReadiness);
+                ShardReplica opened =
+                        new ShardReplica(runtime, view, store, shard, metrics, this::updateReadiness);
                 replicas.put(shard.id(), opened);
                 opened.start();
             }

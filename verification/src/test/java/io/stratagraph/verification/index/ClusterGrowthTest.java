@@ -1,6 +1,7 @@
 package io.stratagraph.verification.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.front.admin.ClusterOperations;
 import io.stratagraph.model.graph.VertexRecord;
@@ -10,6 +11,7 @@ import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.protocol.admin.VerificationReport;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.index.IndexMethods;
+import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -47,6 +49,27 @@ class ClusterGrowthTest {
                 .hasSize(8)
                 .doesNotHaveDuplicates();
         front.assertAllReplicasExact();
+    }
+
+    @Test
+    void deletesReplacedShard() {
+        addIndexNodes(3, 4);
+        searchUntil(map -> map.shards().size() == 2 && map.standbyShards().isEmpty());
+        cluster.runForSeconds(10);
+
+        long keyCount = 0;
+        for (int number = 1; number <= 4; number++) {
+            try (KeyValueIterator keys =
+                    cluster.getRuntime("index" + number).openStore("index").scan(new byte[] {2}, new byte[] {3})) {
+                while (keys.next()) {
+                    keyCount++;
+                }
+            }
+        }
+        assertThat(keyCount).as("stored postings").isEqualTo(2 * VERTEX_COUNT);
+        assertThatThrownBy(() -> cluster.simulation.await(
+                        front.startCall(cluster.indexNodes.getFirst(), IndexMethods.GET_STATUS, 0)))
+                .hasMessageContaining("no replica of shard=0");
     }
 
     @Test

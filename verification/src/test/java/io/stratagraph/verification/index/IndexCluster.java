@@ -96,6 +96,10 @@ public final class IndexCluster {
         return storageNodes.stream().filter(leads).findFirst().orElseThrow();
     }
 
+    NodeRuntime getRuntime(String nodeName) {
+        return runtimes.get(nodeName);
+    }
+
     /** Returns the counter {@code stratagraph.index.NAME} of the node's current process. */
     long getCount(SimulatedNode node, String name) {
         return (long) runtimes.get(node.getName())
