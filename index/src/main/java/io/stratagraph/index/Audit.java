@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Audit {
     private static final int MAX_RECORD_COUNT = 1 << 20;
+    private static final int MAX_RECORD_BYTES = 64 << 20;
+    private static final int PAGE_BYTES = 8 << 20;
     private static final int PAGE_POSTING_COUNT = 131_072;
 
     private record LoggedRecord(int partitionId, long position, IntentRecord record) {}
@@ -34,6 +36,7 @@ final class Audit {
     /** By index id; null until the audit is aligned, and constant afterwards. */
     private @Nullable Map<Integer, ChangeBuffer> changes;
 
+    private long recordBytes;
     private int runningPageCount;
     private boolean closed;
 
@@ -45,7 +48,8 @@ final class Audit {
     void record(int partitionId, long position, IntentRecord record) {
         if (changes == null && !closed) {
             records.add(new LoggedRecord(partitionId, position, record));
-            if (records.size() > MAX_RECORD_COUNT) {
+            recordBytes += record.estimateByteCount();
+            if (records.size() > MAX_RECORD_COUNT || recordBytes > MAX_RECORD_BYTES) {
                 close();
             }
         }
@@ -101,7 +105,10 @@ final class Audit {
         byte[] prefix = StoreKeys.getIndexPrefix(shardId, request.indexId());
         try (LayeredCursor cursor = new LayeredCursor(List.of(layer), source, prefix, range, false)) {
             byte[] posting = cursor.next();
-            for (; posting != null && digest.getPostingCount() < PAGE_POSTING_COUNT; posting = cursor.next()) {
+            for (long byteCount = 0;
+                    posting != null && digest.getPostingCount() < PAGE_POSTING_COUNT && byteCount < PAGE_BYTES;
+                    posting = cursor.next()) {
+                byteCount += posting.length;
                 if (cursor.isLive()) {
                     digest.add(posting);
                 }

@@ -132,7 +132,7 @@ final class IndexBuilder {
                     } else {
                         progress.recordFailure(
                                 error == null
-                                        ? "a deposed leader responds"
+                                        ? "the page is older than the applied records"
                                         : String.valueOf(Futures.unwrap(error).getMessage()));
                         partition.releaseSnapshot();
                         loop.schedule(RETRY_DELAY_NANOS, () -> readPage(partition));

@@ -43,6 +43,7 @@ public final class IndexNode implements AutoCloseable {
     private final KeyValueStore store;
     private final IndexMetrics metrics;
     private final ResidencyManager residency;
+    private final RetiredBudget retiredBudget;
     private final Map<Integer, ShardReplica> replicas = new TreeMap<>();
     /** Shards whose last batch is still being written; they can be neither deleted nor opened. */
     private final Set<Integer> closingShardIds = new HashSet<>();
@@ -61,6 +62,7 @@ public final class IndexNode implements AutoCloseable {
         this.view = new ClusterView(runtime, config);
         this.store = runtime.openStore(STORE_NAME);
         this.residency = new ResidencyManager(runtime.getLoop(), store, config.cacheBytes());
+        this.retiredBudget = new RetiredBudget(config.cacheBytes(), this::listIndexes);
         this.metrics = IndexMetrics.register(runtime.getMeterRegistry());
         Gauge.builder("stratagraph.index.lag.records", lagGauge, AtomicLong::get)
                 .description("Intent records known but not applied")
@@ -181,7 +183,7 @@ public final class IndexNode implements AutoCloseable {
             } else if (assigned && !closingShardIds.contains(shard.id())) {
                 ShardStore.deleteIfForeign(store, shard);
                 ShardReplica opened =
-                        new ShardReplica(runtime, view, store, shard, metrics, this::updateReadiness);
+                        new ShardReplica(runtime, view, store, shard, metrics, retiredBudget, this::updateReadiness);
                 replicas.put(shard.id(), opened);
                 opened.start();
             }

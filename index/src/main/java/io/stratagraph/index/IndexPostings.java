@@ -166,6 +166,10 @@ final class IndexPostings {
         return retired.getByteCount();
     }
 
+    void collectRetiredPostings(long keptByteCount) {
+        retired.collect(keptByteCount);
+    }
+
     /** Returns the number of searches since the last call. */
     int takeSearchCount() {
         int count = searchCount;

@@ -16,12 +16,16 @@ import java.util.function.Consumer;
  */
 final class PartitionBuild {
     /** More deferred records than this are applied, and the scan continues in a newer snapshot. */
-    private static final int MAX_DEFERRED_COUNT = 32_768;
+    private static final int MAX_DEFERRED_BYTES = 2 << 20;
+
+    /** The same while a page is in flight, which is then outdated and read again. */
+    private static final int MAX_DEFERRED_BYTES_DURING_PAGE = 16 << 20;
 
     private final PartitionFollower follower;
     private final PostingScan scan;
     private final Consumer<IntentRecord> applier;
     private final List<IntentRecord> deferredRecords = new ArrayList<>();
+    private long deferredBytes;
     private boolean started;
     /** The records after this position are deferred. */
     private long deferralPosition;
@@ -40,6 +44,10 @@ final class PartitionBuild {
             applier.accept(record);
         } else if (started) {
             deferredRecords.add(record);
+            deferredBytes += record.estimateByteCount();
+            if (deferredBytes > MAX_DEFERRED_BYTES_DURING_PAGE) {
+                applyDeferredRecords();
+            }
         }
     }
 
@@ -48,13 +56,13 @@ final class PartitionBuild {
         if (!started) {
             started = true;
             deferralPosition = follower.getAppliedPosition();
-        } else if (deferredRecords.size() > MAX_DEFERRED_COUNT) {
+        } else if (deferredBytes > MAX_DEFERRED_BYTES) {
             releaseSnapshot();
         }
         return scan.readPage(PostingScan.PAGE_VERTEX_COUNT);
     }
 
-    /** Returns false for a deposed leader's page, which may lack records that were already dropped or applied. */
+    /** Returns false for a page that may lack records that were already dropped or applied. */
     boolean isCurrent(PostingScanResponse.Page page) {
         return page.logEnd() >= deferralPosition;
     }
@@ -71,7 +79,12 @@ final class PartitionBuild {
     /** Applies the deferred records; later pages must reflect them. No page may be in flight. */
     void releaseSnapshot() {
         scan.close();
+        applyDeferredRecords();
+    }
+
+    private void applyDeferredRecords() {
         deferredRecords.forEach(applier);
+        deferredBytes = 0;
         deferredRecords.clear();
         deferralPosition = follower.getAppliedPosition();
     }

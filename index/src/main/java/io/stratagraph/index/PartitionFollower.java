@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * until a later one reports that all of them are resolved.
  */
 final class PartitionFollower {
-    private static final int MAX_EARLY_RECORD_COUNT = 8192;
+    private static final int MAX_EARLY_BYTES = 512 << 10;
 
     /** The held pending writes are listed anew once they exceed this multiple of the last complete list, plus the slack. */
     private static final int MAX_PENDING_MULTIPLE = 3;
@@ -61,7 +61,7 @@ final class PartitionFollower {
     /** By first position. */
     private final TreeMap<Long, List<IntentRecord>> earlyBatches = new TreeMap<>();
 
-    private int earlyRecordCount;
+    private long earlyBytes;
     private long appliedPosition;
     private long knownLogEnd;
 
@@ -125,17 +125,17 @@ final class PartitionFollower {
     /** Accepts consecutive records from any source. */
     void deliver(long firstPosition, List<IntentRecord> records) {
         if (firstPosition > appliedPosition + 1) {
-            if (earlyRecordCount + records.size() <= MAX_EARLY_RECORD_COUNT
+            if (earlyBytes + sumBytes(records) <= MAX_EARLY_BYTES
                     && !records.isEmpty()
                     && earlyBatches.putIfAbsent(firstPosition, records) == null) {
-                earlyRecordCount += records.size();
+                earlyBytes += sumBytes(records);
             }
             return;
         }
         applyNewRecords(firstPosition, records);
         while (!earlyBatches.isEmpty() && earlyBatches.firstKey() <= appliedPosition + 1) {
             Map.Entry<Long, List<IntentRecord>> batch = earlyBatches.pollFirstEntry();
-            earlyRecordCount -= batch.getValue().size();
+            earlyBytes -= sumBytes(batch.getValue());
             applyNewRecords(batch.getKey(), batch.getValue());
         }
         passAwaitedBarrier();
@@ -155,7 +155,7 @@ final class PartitionFollower {
         appliedPosition = position;
         knownLogEnd = position;
         earlyBatches.clear();
-        earlyRecordCount = 0;
+        earlyBytes = 0;
         passedBarrier = Barrier.NONE;
         awaitedBarrier = null;
         releaseWritesBelow(Long.MAX_VALUE);
@@ -190,5 +190,9 @@ final class PartitionFollower {
             heldWriteCount -= writes.size();
             pendingPostings.removeRecords(writes);
         }
+    }
+
+    private static long sumBytes(List<IntentRecord> records) {
+        return records.stream().mapToLong(IntentRecord::estimateByteCount).sum();
     }
 }

@@ -41,7 +41,7 @@ final class RetiredPostings {
     void add(byte[] posting, long timestamp) {
         maxTimestamp = Math.max(maxTimestamp, timestamp);
         if (chunks.isEmpty() || chunks.getLast().entries.getSize() >= CHUNK_BYTES) {
-            collect();
+            collect(maxByteCount);
             chunks.add(new Chunk());
         }
         Chunk chunk = chunks.getLast();
@@ -91,9 +91,10 @@ final class RetiredPostings {
         return byteCount;
     }
 
-    private void collect() {
+    /** Drops the entries that have left the retention, and the oldest ones beyond {@code keptByteCount}. */
+    void collect(long keptByteCount) {
         while (!chunks.isEmpty()
-                && (byteCount > maxByteCount || chunks.getFirst().maxTimestamp < maxTimestamp - RETENTION)) {
+                && (byteCount > keptByteCount || chunks.getFirst().maxTimestamp < maxTimestamp - RETENTION)) {
             Chunk oldest = chunks.remove();
             byteCount -= oldest.entries.getSize();
             raiseWatermark(oldest.maxTimestamp);

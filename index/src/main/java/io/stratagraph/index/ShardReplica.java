@@ -51,6 +51,7 @@ final class ShardReplica implements IntentPuller.Listener {
     private final int shardId;
     private final long epoch;
     private final IndexMetrics metrics;
+    private final RetiredBudget retiredBudget;
     private final Runnable readinessListener;
     private final Map<Integer, PartitionFollower> followers = new TreeMap<>();
     private final PendingPostings pendingWrites = new PendingPostings();
@@ -72,12 +73,14 @@ final class ShardReplica implements IntentPuller.Listener {
             KeyValueStore keyValueStore,
             ShardPlacement placement,
             IndexMetrics metrics,
+            RetiredBudget retiredBudget,
             Runnable readinessListener) {
         this.runtime = runtime;
         this.view = view;
         this.shardId = placement.id();
         this.epoch = view.getMap().recovery().epoch();
         this.metrics = metrics;
+        this.retiredBudget = retiredBudget;
         this.readinessListener = readinessListener;
         this.store = new ShardStore(
                 runtime, keyValueStore, shardId, view.getConfig().cacheBytes(), this::getCheckpointPositions);
@@ -256,6 +259,7 @@ final class ShardReplica implements IntentPuller.Listener {
     private void applyRecord(int partitionId, long position, IntentRecord record) {
         metrics.appliedRecords().increment();
         audits.record(partitionId, position, record);
+        retiredBudget.chargeRecord(record);
         IndexPostings index = store.findIndex(record.indexId());
         if (index != null && index.isBuilt()) {
             index.apply(record);

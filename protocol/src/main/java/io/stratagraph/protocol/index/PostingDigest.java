@@ -1,6 +1,8 @@
 package io.stratagraph.protocol.index;
 
 import io.stratagraph.model.Slots;
+import io.stratagraph.model.graph.IntentRecord;
+import io.stratagraph.model.schema.IndexKeys;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.List;
  */
 public final class PostingDigest {
     public static final int BUCKET_COUNT = 1024;
+    private static final int MAX_KEPT_POSTING_BYTES = 64;
 
     /** The digest of a part of a set. */
     public record Part(long postingCount, long[] bucketSums, List<byte[]> selectedPostings) {}
@@ -39,7 +42,19 @@ public final class PostingDigest {
             bucketSums[bucket] += part.bucketSums()[bucket];
         }
         postingCount += part.postingCount();
-        selectedPostings.addAll(part.selectedPostings());
+        part.selectedPostings().forEach(posting -> selectedPostings.add(shortenKey(posting)));
+    }
+
+    /** Replaces the key of a long posting by its hash, which suffices to tell the postings of a vertex apart. */
+    private static byte[] shortenKey(byte[] posting) {
+        return posting.length <= MAX_KEPT_POSTING_BYTES
+                ? posting
+                : Postings.encode(new IntentRecord(
+                        0,
+                        Postings.getVertexId(posting),
+                        IndexKeys.encodeLong(Slots.hash(posting, 0, IndexKeys.getKeyLength(posting))),
+                        true,
+                        0));
     }
 
     public Part toPart() {
