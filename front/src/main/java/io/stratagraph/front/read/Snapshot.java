@@ -20,8 +20,10 @@ import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.protocol.storage.VertexResults;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.work.RequestContext;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -40,6 +42,9 @@ public final class Snapshot {
 
     /** Reading at the source takes a request per target, which costs more than it saves for a large frontier. */
     private static final int MAX_REVERSED_TARGET_COUNT = 256;
+
+    /** No stored vertex has an empty label. */
+    private static final VertexRecord UNREAD_VERTEX = new VertexRecord(ElementId.of(0), "", Map.of());
 
     private final ClusterView view;
     private final ReadBatcher batcher;
@@ -109,6 +114,21 @@ public final class Snapshot {
 
     /** Returns, for each of {@code ids}, its record or null if it is absent or does not match. */
     public CompletableFuture<List<@Nullable VertexRecord>> readVertices(List<ElementId> ids, VertexQuery query) {
+        return readRecords(ids, query, null);
+    }
+
+    /** Like {@link #readVertices}, for the first of {@code ids} that have a few MiB together, and at least for one. */
+    public CompletableFuture<List<@Nullable VertexRecord>> readLeadingVertices(List<ElementId> ids, VertexQuery query) {
+        return readRecords(ids, query, _ -> UNREAD_VERTEX).thenApply(records -> {
+            int readCount = records.indexOf(UNREAD_VERTEX);
+            return readCount < 0 ? records : new ArrayList<>(records.subList(0, readCount));
+        });
+    }
+
+    private CompletableFuture<List<@Nullable VertexRecord>> readRecords(
+            List<ElementId> ids,
+            VertexQuery query,
+            @Nullable Function<ElementId, @Nullable VertexRecord> postponedValueFactory) {
         FrontFilters filters = FrontFilters.trySplit(query);
         BiFunction<ByteReader, ElementId, @Nullable VertexRecord> valueDecoder = filters == null
                 ? VertexResults::readRecord
@@ -117,7 +137,7 @@ public final class Snapshot {
                 ids,
                 new ReadOperation.Vertices(filters == null ? query : filters.storageQuery(), List.of()),
                 valueDecoder,
-                null);
+                postponedValueFactory);
     }
 
     public CompletableFuture<List<Boolean>> testVertices(List<ElementId> ids, VertexQuery query) {

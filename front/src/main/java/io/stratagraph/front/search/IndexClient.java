@@ -42,12 +42,13 @@ public final class IndexClient {
     /**
      * Returns the first {@code count} postings in {@code ranges} in ascending order, unverified: a superset of those
      * that are live at {@code timestamp}. The index need not be ready, but some replica of each shard must have built it.
+     * The result also ends with the posting that takes it to {@code maxByteCount}.
      */
     public CompletableFuture<List<byte[]>> readCandidates(
-            IndexDefinition index, KeyRanges ranges, long timestamp, int count) {
+            IndexDefinition index, KeyRanges ranges, long timestamp, int count, long maxByteCount) {
         IndexScan scan = new IndexScan(index, ranges, IndexScan.Shape.ALL_VALUES);
         return new CandidateSource(scan, router, predictor, timestamp, CandidateSource.Order.ASCENDING)
-                .take(count, Long.MAX_VALUE);
+                .take(count, maxByteCount);
     }
 
     /** Sends the intent records that a commit returned to the replicas of their shard. A lost batch is pulled. */

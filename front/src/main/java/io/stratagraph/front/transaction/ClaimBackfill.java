@@ -1,18 +1,17 @@
 package io.stratagraph.front.transaction;
 
+import io.stratagraph.front.transaction.UnclaimedValues.StoredValue;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.ReadCondition;
-import io.stratagraph.model.graph.VertexRecord;
-import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexDefinition;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -24,44 +23,47 @@ public final class ClaimBackfill {
     /** {@code vertex} has {@code value}, whose claim {@code owner} holds. */
     public record Duplicate(Object value, ElementId owner, ElementId vertex) {}
 
-    private record StoredValue(ElementId vertex, Object value, ClaimKey claim) {}
+    /** The values of the first {@code finishedCount} postings have their claims, except for {@code duplicates}. */
+    public record Progress(int finishedCount, List<Duplicate> duplicates) {}
 
     private ClaimBackfill() {}
 
-    /** Claims the unclaimed values of {@code vertexIds} in {@code index}, and returns those that others hold. */
-    public static CompletableFuture<List<Duplicate>> claimValues(
-            GraphTransaction transaction, IndexDefinition index, List<ElementId> vertexIds) {
-        return readValues(transaction, index, vertexIds).thenCompose(vertices -> {
-            List<StoredValue> values = new ArrayList<>();
-            for (VertexRecord vertex : vertices) {
-
-                for (PropertyValue property : vertex.getValues(index.property())) {
-                    for (ClaimKey claim : index.deriveClaimKeys(List.of(property))) {
-                        values.add(new StoredValue(vertex.id(), property.value(), claim));
-                    }
-                }
-            }
-            return transaction
-                    .snapshot
-                    .readClaims(values.stream().map(StoredValue::claim).toList())
-                    .thenApply(owners -> addClaims(transaction, index, values, owners));
-        });
+    /** Claims the unclaimed values of the first of the ascending value {@code postings}, and of at least one. */
+    public static CompletableFuture<Progress> claimValues(
+            GraphTransaction transaction, IndexDefinition index, List<byte[]> postings) {
+        return UnclaimedValues.selectValues(transaction.snapshot, index, postings)
+                .thenCompose(selection -> transaction
+                        .snapshot
+                        .readClaims(selection.getValues().stream()
+                                .map(value -> index.toClaimKey(value.key()))
+                                .toList())
+                        .thenApply(owners -> new Progress(
+                                selection.getFinishedCount(),
+                                addClaims(transaction, index, selection.getValues(), owners))));
     }
 
-    /** Makes {@code vertexIds} owners of all their values in {@code index}, beside any other owners. */
-    public static CompletableFuture<Void> shareValues(
-            GraphTransaction transaction, IndexDefinition index, List<ElementId> vertexIds) {
+    /** Like {@link #claimValues}, but a vertex becomes an owner beside any others. Returns the number of finished postings. */
+    public static CompletableFuture<Integer> shareValues(
+            GraphTransaction transaction, IndexDefinition index, List<byte[]> postings) {
         WriteState state = transaction.getWriteState();
-        return readValues(transaction, index, vertexIds)
-                .thenCompose(vertices -> {
+        return UnclaimedValues.selectValues(transaction.snapshot, index, postings)
+                .thenCompose(selection -> {
+                    Map<ElementId, List<PropertyValue>> valuesByVertex = new LinkedHashMap<>();
+                    selection
+                            .getValues()
+                            .forEach(stored -> valuesByVertex
+                                    .computeIfAbsent(stored.vertex(), _ -> new ArrayList<>())
+                                    .add(PropertyValue.of(stored.value())));
                     ClaimSet claims = new ClaimSet();
-                    for (VertexRecord vertex : vertices) {
-                        registerValueRead(transaction, index, vertex.id());
-                        claims.replaceValues(index, vertex.id(), List.of(), vertex.getValues(index.property()));
-                    }
-                    return state.planClaims(claims, true);
-                })
-                .thenAccept(mutations -> mutations.forEach(state.writes()::addExplicitMutation));
+                    valuesByVertex.forEach((vertex, values) -> {
+                        registerValueRead(transaction, index, vertex);
+                        claims.replaceValues(index, vertex, List.of(), values);
+                    });
+                    return state.planClaims(claims, true).thenApply(mutations -> {
+                        mutations.forEach(state.writes()::addExplicitMutation);
+                        return selection.getFinishedCount();
+                    });
+                });
     }
 
     /** Returns the posting through which the rebuild {@code index} has its claims, or an empty array. */
@@ -79,15 +81,16 @@ public final class ClaimBackfill {
                 .addExplicitMutation(new Mutation.PutClaim(ClaimKey.forRebuildCursor(index.id()), posting, 0));
     }
 
-    private static CompletableFuture<List<VertexRecord>> readValues(
-            GraphTransaction transaction, IndexDefinition index, List<ElementId> vertexIds) {
-        VertexQuery query = new VertexQuery(
-                IndexDefinition.listAcceptedLabels(List.of(index)), List.of(), true, List.of(index.property()));
-        return transaction
-                .snapshot
-                .readVertices(vertexIds, query)
-                .thenApply(
-                        vertices -> vertices.stream().filter(Objects::nonNull).toList());
+    /** Removes the cursor of the ready {@code index}, if it has one. */
+    public static CompletableFuture<Void> removeCursor(GraphTransaction transaction, IndexDefinition index) {
+        return readCursor(transaction, index).thenAccept(cursor -> {
+            if (cursor.length > 0) {
+                transaction
+                        .getWriteState()
+                        .writes()
+                        .addExplicitMutation(new Mutation.RemoveClaim(ClaimKey.forRebuildCursor(index.id())));
+            }
+        });
     }
 
     private static void registerValueRead(GraphTransaction transaction, IndexDefinition index, ElementId vertex) {
@@ -101,17 +104,17 @@ public final class ClaimBackfill {
         Map<ClaimKey, ElementId> newOwners = new HashMap<>();
         for (int i = 0; i < values.size(); i++) {
             StoredValue stored = values.get(i);
+            ClaimKey claim = index.toClaimKey(stored.key());
             ElementId owner = storedOwners.get(i).length > 0
                     ? ElementId.CODEC.fromBytes(storedOwners.get(i))
-                    : newOwners.putIfAbsent(stored.claim(), stored.vertex());
+                    : newOwners.putIfAbsent(claim, stored.vertex());
             if (owner == null) {
                 registerValueRead(transaction, index, stored.vertex());
-                transaction.registerRead(new ReadCondition.Claim(stored.claim()));
+                transaction.registerRead(new ReadCondition.Claim(claim));
                 transaction
                         .getWriteState()
                         .writes()
-                        .addExplicitMutation(
-                                new Mutation.PutClaim(stored.claim(), ElementId.CODEC.toBytes(stored.vertex()), 0));
+                        .addExplicitMutation(new Mutation.PutClaim(claim, ElementId.CODEC.toBytes(stored.vertex()), 0));
             } else if (!owner.equals(stored.vertex())) {
                 duplicates.add(new Duplicate(stored.value(), owner, stored.vertex()));
             }

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 
 /**
  * Lists the unique values that have several owners. Each index has a count and numbered entries, stored as claims, and the
- * transaction that gives a value its second owner appends an entry. Entries stay, so a reader tests the value's claim.
+ * transaction that gives a value its second owner appends an entry. Entries stay until {@link #removeStaleEntries}, so a reader tests the value's claim.
  */
 public final class DuplicateRegistry {
     private static final Codec<Integer> COUNT_CODEC = Codecs.forType(Integer.class);
@@ -33,6 +33,59 @@ public final class DuplicateRegistry {
                 .thenCompose(values -> readPage(transaction.snapshot, index.id(), 0, decodeCount(values.getFirst())))
                 .thenCompose(page -> page.collectItems(maxCount))
                 .thenApply(duplicates -> duplicates.stream().distinct().toList());
+    }
+
+    /**
+     * Removes those of the last page of entries before {@code maxPosition} whose value no longer has several owners, since an entry
+     * holds its value. Returns the first position of that page. A value that is shared again meanwhile gets a new entry.
+     */
+    public static CompletableFuture<Integer> removeStaleEntries(
+            GraphTransaction transaction, IndexDefinition index, int maxPosition) {
+        WriteState state = transaction.getWriteState();
+        ClaimKey countKey = ClaimKey.forDuplicateCount(index.id());
+        return state.readClaims(List.of(countKey)).thenCompose(counts -> {
+            int count = decodeCount(counts.getFirst());
+            int endPosition = Math.min(count, maxPosition);
+            int startPosition = Math.max(0, endPosition - PAGE_SIZE);
+            List<ClaimKey> keys = IntStream.range(startPosition, endPosition)
+                    .mapToObj(position -> ClaimKey.forDuplicateEntry(index.id(), position))
+                    .toList();
+            return removeStaleKeys(transaction, keys).thenApply(keptCount -> {
+                if (keptCount == 0 && endPosition == count && count > 0) {
+                    state.writes()
+                            .addExplicitMutation(
+                                    new Mutation.PutClaim(countKey, COUNT_CODEC.toBytes(startPosition), 0));
+                }
+                return startPosition;
+            });
+        });
+    }
+
+    /** Returns the number of the entries at {@code keys} that remain. */
+    private static CompletableFuture<Integer> removeStaleKeys(GraphTransaction transaction, List<ClaimKey> keys) {
+        WriteState state = transaction.getWriteState();
+        return state.readClaims(keys).thenCompose(entries -> {
+            List<Integer> present = IntStream.range(0, keys.size())
+                    .filter(i -> entries.get(i).length > 0)
+                    .boxed()
+                    .toList();
+            return transaction
+                    .snapshot
+                    .readClaims(present.stream()
+                            .map(i -> new ClaimKey(entries.get(i)))
+                            .toList())
+                    .thenApply(owners -> {
+                        int keptCount = 0;
+                        for (int i = 0; i < present.size(); i++) {
+                            if (ClaimOwners.VERTICES.decode(owners.get(i)).size() > 1) {
+                                keptCount++;
+                            } else {
+                                state.writes().addExplicitMutation(new Mutation.RemoveClaim(keys.get(present.get(i))));
+                            }
+                        }
+                        return keptCount;
+                    });
+        });
     }
 
     /** Returns the mutations that append {@code sharedKeys} to the entries of their indexes. */

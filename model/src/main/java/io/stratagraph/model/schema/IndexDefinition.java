@@ -118,6 +118,17 @@ public record IndexDefinition(
         return keyFormat.fits(type, value) ? ClaimKey.forUniqueValue(id, keyFormat.encodeClaim(type, value)) : null;
     }
 
+    /** Returns the key of {@code value} itself, without its derived ones. */
+    public byte[] encodeValueKey(Object value) {
+        return keyFormat.encodeKey(type, value);
+    }
+
+    /** Returns the claim of the fitting value whose {@link #encodeValueKey} is {@code valueKey}. */
+    public ClaimKey toClaimKey(byte[] valueKey) {
+        return ClaimKey.forUniqueValue(
+                id, type == IndexType.IP ? keyFormat.encodeClaim(type, IndexKeys.decodeString(valueKey)) : valueKey);
+    }
+
     /** Returns the distinct claims of a vertex with {@code values}. One that does not fit predates the index. */
     public List<ClaimKey> deriveClaimKeys(List<PropertyValue> values) {
         List<ClaimKey> keys = new ArrayList<>(values.size());

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
@@ -160,6 +161,40 @@ class IndexUpgradeTest {
         assertRefused(2, spellValue(type, 0, 0));
         front.set(1);
         front.set(2, spellValue(type, 0, 0));
+    }
+
+    @Test
+    void removesCopiesOfValuesOnceTheyAreNotNeeded() {
+        front.installLiteralSchema(Front.createIndex(KEY, IndexType.IP, true));
+        addStoredValues(
+                front,
+                IntStream.range(0, 4)
+                        .mapToObj(id -> spellValue(IndexType.IP, id / 2, id % 2))
+                        .toList());
+        finishUpgrade();
+        assertThat(listAuxiliaryClaims()).contains(ClaimKey.forDuplicateEntry(1, 0), ClaimKey.forDuplicateEntry(1, 1));
+
+        front.write(transaction -> transaction.dropVertex(ElementId.of(0)));
+        cluster.runForSeconds(60);
+
+        assertThat(listAuxiliaryClaims()).containsExactly(ClaimKey.forDuplicateEntry(1, 1));
+        assertThat(front.listNotices()).singleElement().asString().contains("[2, 3]");
+        front.set(3);
+        cluster.runForSeconds(60);
+        assertThat(listAuxiliaryClaims()).isEmpty();
+    }
+
+    private List<ClaimKey> listAuxiliaryClaims() {
+        return Stream.of(
+                        ClaimKey.forRebuildCursor(1),
+                        ClaimKey.forDuplicateEntry(1, 0),
+                        ClaimKey.forDuplicateEntry(1, 1))
+                .filter(key ->
+                        front.read(transaction -> transaction.getSnapshot().readClaims(List.of(key)))
+                                        .getFirst()
+                                        .length
+                                > 0)
+                .toList();
     }
 
     @Test

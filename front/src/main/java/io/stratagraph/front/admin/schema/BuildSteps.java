@@ -22,7 +22,15 @@ import java.util.function.Consumer;
 
 /** The idempotent steps of building and dropping an index, for {@link IndexActivator} and {@link IndexUpgrader}. */
 final class BuildSteps {
-    static final int CLAIM_BATCH_SIZE = 1024;
+    private static final int CLAIM_BATCH_SIZE = 1024;
+    private static final int MAX_BATCH_BYTES = 1 << 20;
+
+    /** Consecutive value postings. {@code isLast} says that the index had no further ones. */
+    record ClaimBatch(List<byte[]> postings, boolean isLast) {
+        boolean endsBackfill(int finishedCount) {
+            return isLast && finishedCount == postings.size();
+        }
+    }
 
     private final NodeRuntime runtime;
     private final ClusterView view;
@@ -56,12 +64,19 @@ final class BuildSteps {
 
     CompletableFuture<List<byte[]>> readCandidates(IndexDefinition index, KeyRanges ranges, int count) {
         return view.getTimestamp()
-                .thenCompose(timestamp -> indexClient.readCandidates(index, ranges, timestamp, count));
+                .thenCompose(timestamp -> indexClient.readCandidates(index, ranges, timestamp, count, MAX_BATCH_BYTES));
     }
 
-    /** Returns the value postings after {@code cursor}; fewer than {@link #CLAIM_BATCH_SIZE} only at the end. */
-    CompletableFuture<List<byte[]>> readClaimBatch(IndexDefinition index, byte[] cursor) {
-        return readCandidates(index, KeyRanges.ALL_VALUES.getRemainder(cursor, false), CLAIM_BATCH_SIZE);
+    /** Returns the next value postings after {@code cursor}. */
+    CompletableFuture<ClaimBatch> readClaimBatch(IndexDefinition index, byte[] cursor) {
+        return readCandidates(index, KeyRanges.ALL_VALUES.getRemainder(cursor, false), CLAIM_BATCH_SIZE)
+                .thenApply(postings -> new ClaimBatch(
+                        postings,
+                        postings.size() < CLAIM_BATCH_SIZE
+                                && postings.stream()
+                                                .mapToLong(posting -> posting.length)
+                                                .sum()
+                                        < MAX_BATCH_BYTES));
     }
 
     static List<ElementId> getVertexIds(List<byte[]> postings) {

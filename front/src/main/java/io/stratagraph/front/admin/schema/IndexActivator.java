@@ -177,22 +177,26 @@ public final class IndexActivator {
 
     private CompletableFuture<BuildProgress> claimNextBatch(IndexDefinition index, Backfill backfill) {
         return steps.readClaimBatch(index, backfill.cursor())
-                .thenCompose(postings -> transactions
+                .thenCompose(batch -> transactions
                         .runWrite(
                                 loop.getNanos() + REQUEST_TIMEOUT_NANOS,
-                                transaction -> ClaimBackfill.claimValues(
-                                        transaction, index, BuildSteps.getVertexIds(postings)))
-                        .thenCompose(found -> finishBatch(index, backfill, postings, found)));
+                                transaction -> ClaimBackfill.claimValues(transaction, index, batch.postings()))
+                        .thenCompose(progress -> finishBatch(index, backfill, batch, progress)));
     }
 
     private CompletableFuture<BuildProgress> finishBatch(
-            IndexDefinition index, Backfill backfill, List<byte[]> postings, List<ClaimBackfill.Duplicate> found) {
+            IndexDefinition index, Backfill backfill, BuildSteps.ClaimBatch batch, ClaimBackfill.Progress progress) {
         Set<String> duplicates = new LinkedHashSet<>(backfill.duplicates());
-        found.forEach(duplicate -> duplicates.add("value '%s' on vertices %s and %s"
-                .formatted(duplicate.value(), duplicate.owner(), duplicate.vertex())));
-        if (postings.size() == BuildSteps.CLAIM_BATCH_SIZE && duplicates.size() < MAX_NAMED_COUNT) {
+        int finishedCount = progress.finishedCount();
+        progress.duplicates()
+                .forEach(duplicate -> duplicates.add("value '%.200s' on vertices %s and %s"
+                        .formatted(duplicate.value(), duplicate.owner(), duplicate.vertex())));
+        if (!batch.endsBackfill(finishedCount) && duplicates.size() < MAX_NAMED_COUNT) {
             Backfill next = new Backfill(
-                    index.id(), postings.getLast(), backfill.postingCount() + postings.size(), List.copyOf(duplicates));
+                    index.id(),
+                    batch.postings().get(finishedCount - 1),
+                    backfill.postingCount() + finishedCount,
+                    List.copyOf(duplicates));
             return CompletableFuture.completedFuture(new BuildProgress(
                     false,
                     "Claiming the unique values of %s: %d are done".formatted(index.getName(), next.postingCount()),

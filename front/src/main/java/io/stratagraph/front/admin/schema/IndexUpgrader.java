@@ -40,11 +40,18 @@ public final class IndexUpgrader implements AutoCloseable {
     private static final long BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long TRANSACTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** The cursor that is stored after a transaction, and the number of postings that it passed. */
+    private record ClaimStep(byte[] storedCursor, int finishedCount) {
+        /** The {@code finishedCount} if another server had moved the cursor. */
+        static final int CURSOR_MOVED = -1;
+    }
+
     private final EventLoop loop;
     private final ClusterView view;
     private final TransactionManager transactions;
     private final SchemaStore schemas;
     private final BuildSteps steps;
+    private final StaleClaimCleaner cleaner;
 
     /** The last stored cursor that this server saw, for each rebuild whose postings are known to be built. */
     private final Map<Integer, byte[]> cursorsByIndexId = new HashMap<>();
@@ -58,10 +65,12 @@ public final class IndexUpgrader implements AutoCloseable {
         this.transactions = transactions;
         this.schemas = new SchemaStore(view);
         this.steps = new BuildSteps(runtime, view);
+        this.cleaner = new StaleClaimCleaner(view, transactions);
     }
 
-    /** Works whenever the map has an index of an earlier format, and sends nothing otherwise. */
+    /** Works whenever the map has an index of an earlier format. Also starts the {@link StaleClaimCleaner}. */
     public void start() {
+        cleaner.schedulePass();
         view.addListener(_ -> loop.execute(this::runStepIfNeeded));
         runStepIfNeeded();
     }
@@ -69,6 +78,7 @@ public final class IndexUpgrader implements AutoCloseable {
     @Override
     public void close() {
         isClosed = true;
+        cleaner.stopPasses();
     }
 
     private void runStepIfNeeded() {
@@ -127,33 +137,35 @@ public final class IndexUpgrader implements AutoCloseable {
     private CompletableFuture<Void> claimNextBatch(IndexDefinition index) {
         byte[] cursor = cursorsByIndexId.computeIfAbsent(index.id(), _ -> new byte[0]);
         return steps.readClaimBatch(index, cursor)
-                .thenCompose(postings -> transactions
+                .thenCompose(batch -> transactions
                         .runWrite(
                                 loop.getNanos() + TRANSACTION_TIMEOUT_NANOS,
-                                transaction -> claimIfAtCursor(transaction, index, cursor, postings))
-                        .thenCompose(storedCursor -> {
-                            if (!Arrays.equals(storedCursor, cursor)) {
-                                cursorsByIndexId.put(index.id(), storedCursor);
+                                transaction -> claimIfAtCursor(transaction, index, cursor, batch.postings()))
+                        .thenCompose(step -> {
+                            cursorsByIndexId.put(index.id(), step.storedCursor);
+                            if (step.finishedCount == ClaimStep.CURSOR_MOVED) {
                                 return loop.delay(BACKOFF_NANOS);
                             }
-                            if (postings.size() < BuildSteps.CLAIM_BATCH_SIZE) {
-                                return markReady(List.of(index));
-                            }
-                            cursorsByIndexId.put(index.id(), postings.getLast());
-                            return CompletableFuture.completedFuture(null);
+                            return batch.endsBackfill(step.finishedCount)
+                                    ? markReady(List.of(index))
+                                    : CompletableFuture.completedFuture(null);
                         }));
     }
 
-    /** Returns the stored cursor. If that equals {@code cursor}, claims the {@code postings} and moves it past them. */
-    private static CompletableFuture<byte[]> claimIfAtCursor(
+    /** If the stored cursor equals {@code cursor}, claims the first of {@code postings} and moves it past them. */
+    private static CompletableFuture<ClaimStep> claimIfAtCursor(
             GraphTransaction transaction, IndexDefinition index, byte[] cursor, List<byte[]> postings) {
         return ClaimBackfill.readCursor(transaction, index).thenCompose(storedCursor -> {
-            if (postings.isEmpty() || !Arrays.equals(storedCursor, cursor)) {
-                return CompletableFuture.completedFuture(storedCursor);
+            if (!Arrays.equals(storedCursor, cursor)) {
+                return CompletableFuture.completedFuture(new ClaimStep(storedCursor, ClaimStep.CURSOR_MOVED));
             }
-            ClaimBackfill.writeCursor(transaction, index, postings.getLast());
-            return ClaimBackfill.shareValues(transaction, index, BuildSteps.getVertexIds(postings))
-                    .thenApply(_ -> storedCursor);
+            if (postings.isEmpty()) {
+                return CompletableFuture.completedFuture(new ClaimStep(storedCursor, 0));
+            }
+            return ClaimBackfill.shareValues(transaction, index, postings).thenApply(finishedCount -> {
+                ClaimBackfill.writeCursor(transaction, index, postings.get(finishedCount - 1));
+                return new ClaimStep(postings.get(finishedCount - 1), finishedCount);
+            });
         });
     }
 

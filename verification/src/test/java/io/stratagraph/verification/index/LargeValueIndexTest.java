@@ -1,0 +1,95 @@
+package io.stratagraph.verification.index;
+
+import static io.stratagraph.verification.index.Front.KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.model.schema.SchemaSpec;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Indexes over vertices whose values are large or many. */
+@Tag("slow")
+class LargeValueIndexTest {
+    private final IndexCluster cluster = new IndexCluster(3, 2, 1);
+    private final Front front = cluster.addFront(false);
+
+    /** The values of the vertices interleave in key order, and those of one vertex exceed a transaction's limit. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void claimsManyValuesPerVertexInBoundedTransactions(boolean isUpgrade) {
+        SchemaSpec.Index index = Front.createIndex(KEY, IndexType.DOUBLE, true);
+        if (isUpgrade) {
+            front.installLiteralSchema(index);
+        }
+        front.addVertices(3, id -> id + 0.5);
+        for (int id = 0; id < 3; id++) {
+            int offset = id;
+            front.set(
+                    id,
+                    IntStream.range(0, 9000)
+                            .mapToObj(number -> 3 * number + offset + 0.5)
+                            .toArray());
+        }
+        long startCount = front.getCommitCount();
+
+        if (isUpgrade) {
+            front.startUpgrader();
+            cluster.simulation.runUntil(front::isUpgraded);
+        } else {
+            assertThat(front.applySchema(index)).isEmpty();
+        }
+
+        assertThat(front.getCommitCount() - startCount).isBetween(4L, 40L);
+        assertThat(front.verifyGraph().hasDifferences()).isFalse();
+        assertThat(front.find(26_999.5)).containsExactly(2L);
+    }
+
+    @Test
+    void findsDuplicateAfterBatchesThatEndedBySize() {
+        front.addVertices(60, id -> "%02d".formatted(Math.min(id, 58)) + "x".repeat(100_000));
+        SchemaSpec.Index index = Front.createIndex(KEY, IndexType.STRING, true);
+
+        assertThat(front.applySchema(index))
+                .singleElement()
+                .asString()
+                .hasSizeLessThan(1000)
+                .contains("58 and 59");
+
+        front.set(59, "last");
+        long startCount = front.getCommitCount();
+        assertThat(front.applySchema(index)).isEmpty();
+        assertThat(front.getCommitCount() - startCount).isGreaterThan(4);
+        assertThat(front.verifyGraph().hasDifferences()).isFalse();
+    }
+
+    @Test
+    void boundsRetiredPostingsOfAllIndexesTogether() {
+        List<String> keys =
+                IntStream.range(0, 12).mapToObj(number -> "key" + number).toList();
+        front.applySchema(keys.stream()
+                .map(key -> Front.createIndex(key, IndexType.STRING, false))
+                .toArray(SchemaSpec.Index[]::new));
+        front.addVertices(1, _ -> "");
+
+        for (int round = 0; round < 40; round++) {
+            List<PropertyValue> values = Front.toProperties(round + "x".repeat(20_000));
+            front.write(transaction -> keys.forEach(key -> transaction.setProperty(ElementId.of(0), key, values)));
+        }
+        cluster.runForSeconds(3);
+
+        assertThat(cluster.getRuntime("index1")
+                        .getMeterRegistry()
+                        .get("stratagraph.index.retired.bytes")
+                        .gauge()
+                        .value())
+                .isBetween(1e6, 2.5e6);
+        front.assertAllReplicasExact();
+    }
+}
