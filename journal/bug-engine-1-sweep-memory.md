@@ -13,3 +13,6 @@ logged and repeated after 1 s, not silently every 2 ms. `ClaimExpiryQueue` also 
 **Cost.** Sweeps over large values take more steps.
 
 **Test.** `BackgroundSweepTest`; both of its tests failed before.
+
+A directory that 0.2.0 had left in this loop was started with the same heap. It
+had all 300 edges, and `graph verify` was clean.

@@ -11,3 +11,6 @@
 **Cost.** Keys beyond those limits are read on the event loop.
 
 **Test.** `WideEdgeTest`. The removal allocated 1.5 GB before, and less than 16 MiB now.
+
+A directory that 0.2.0 had left in this loop was started with the same heap. It
+had the edge with all its properties, and `graph verify` was clean.

@@ -12,3 +12,6 @@ cursor, in the same order and with the same page cursors as other reads. A limit
 **Cost.** Each read of such a vertex goes to RocksDB. Without a label, a look-up of one neighbor there scans the unsorted lists.
 
 **Test.** `ManyEdgeLabelsTest`: `limit(1)` visited 30,001 keys before. It also compares random reads of such a vertex with a model.
+
+A directory that 0.2.0 had left in this loop was started with the same heap. It
+had all 300,000 edges; `graph verify` was clean and `vertex drop` removed them.

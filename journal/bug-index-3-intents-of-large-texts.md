@@ -20,3 +20,6 @@ response. A drop does the same for stored words, so no limit on new writes suffi
 a character outside ASCII counts 16 times, as it already did above 2 MiB of postings. Emitting the derived records still runs on the loop.
 
 **Tests.** `LargeTextApplyTest` and `IntentPullTest.waitsForAPendingTextInsteadOfSplittingItOnTheLoop`; all failed before.
+
+A directory that 0.2.0 had left in this loop was started with the same heap. It
+was ready after 42 s with the document and all other vertices; a search, both audits and a drop of the document succeeded.

@@ -33,7 +33,7 @@ final class AdminOperations {
     static List<AdminOperation> create(NodeRuntime runtime, ClusterView view, TransactionManager transactions) {
         List<AdminOperation> operations = new ArrayList<>();
         IndexNotices indexNotices = new IndexNotices(view, transactions);
-        ExpiryNotices expiryNotices = new ExpiryNotices(runtime.getLoop(), view);
+        ExpiryNotices expiryNotices = new ExpiryNotices(view, transactions);
         operations.addAll(ClusterOperations.create(
                 view,
                 () -> indexNotices

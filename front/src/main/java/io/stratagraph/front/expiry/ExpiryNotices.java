@@ -1,5 +1,7 @@
 package io.stratagraph.front.expiry;
 
+import io.stratagraph.front.transaction.RestoreMarker;
+import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.schema.ExpiryRule;
 import io.stratagraph.protocol.admin.SchemaChange;
@@ -13,23 +15,42 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
-/** Tells the operator which expiry rules meet values that never expire. */
+/** Tells the operator what keeps expiry from removing elements: values that are no time, or an unfinished restore. */
 public final class ExpiryNotices {
     /** {@code cluster status} must also respond while a partition is unavailable, which it reports by itself. */
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final EventLoop loop;
     private final ClusterView view;
+    private final TransactionManager transactions;
 
-    public ExpiryNotices(EventLoop loop, ClusterView view) {
-        this.loop = loop;
+    public ExpiryNotices(ClusterView view, TransactionManager transactions) {
+        this.loop = transactions.getLoop();
+        this.transactions = transactions;
         this.view = view;
     }
 
     /** Returns sentences that name rules, but no property value. */
     public CompletableFuture<List<String>> listNotices() {
         ClusterMap map = view.getMap();
-        if (map.schema().expiryRules().isEmpty() || !map.featureVersion().includes(FeatureVersion.SEARCH_VALIDATION)) {
+        return map.schema().expiryRules().isEmpty()
+                ? CompletableFuture.completedFuture(List.of())
+                : Futures.collectAll(List.of(describeRestore(), describeInvalidTimes(map)))
+                        .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
+    }
+
+    private CompletableFuture<List<String>> describeRestore() {
+        return transactions
+                .runWrite(loop.getNanos() + TIMEOUT_NANOS, transaction -> new RestoreMarker(transaction).readDigest())
+                .handle(
+                        (digest, error) -> error != null || digest.isEmpty()
+                                ? List.of()
+                                : List.of(
+                                        "Expiry is paused, because a restore is unfinished. Continue it with `backup restore --resume`."));
+    }
+
+    private CompletableFuture<List<String>> describeInvalidTimes(ClusterMap map) {
+        if (!map.featureVersion().includes(FeatureVersion.SEARCH_VALIDATION)) {
             return CompletableFuture.completedFuture(List.of());
         }
         return Futures.collectAll(IntStream.range(0, map.getPartitionCount())

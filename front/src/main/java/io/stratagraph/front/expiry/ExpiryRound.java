@@ -4,7 +4,6 @@ import io.stratagraph.front.transaction.GraphReader;
 import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.front.transaction.RestoreMarker;
 import io.stratagraph.model.ElementId;
-import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.graph.Direction;
@@ -214,8 +213,7 @@ final class ExpiryRound {
 
     /** Leaves a single element to the next pass. Throws {@code error} unless a smaller batch may avoid it. */
     private <T> void splitFailedBatch(List<T> batch, Throwable error, Deque<List<T>> batches) {
-        boolean isTooLarge = Futures.unwrap(error) instanceof StratagraphException refusal
-                && refusal.getCode() == ErrorCode.INVALID_REQUEST;
+        boolean isTooLarge = RemovalTransactions.isTooLarge(error);
         if (!isTooLarge && (!RemovalTransactions.isConflict(error) || ++splitCount > MAX_SPLIT_COUNT)) {
             throw new CompletionException(Futures.unwrap(error));
         }
@@ -239,13 +237,21 @@ final class ExpiryRound {
         });
     }
 
-    /** Reads {@code ids} again at a new snapshot, so that few concurrent writes conflict. */
+    /** Marks a single vertex whose few edges are too large for one transaction. */
     private CompletableFuture<Void> removeVertices(List<ElementId> ids) {
+        return removeVertices(ids, sweeper.options.maxAtomicDegree())
+                .exceptionallyCompose(error -> ids.size() == 1 && RemovalTransactions.isTooLarge(error)
+                        ? removeVertices(ids, 0)
+                        : CompletableFuture.failedFuture(error));
+    }
+
+    /** Reads {@code ids} again at a new snapshot, so that few concurrent writes conflict. */
+    private CompletableFuture<Void> removeVertices(List<ElementId> ids, int maxDegree) {
         List<ElementId> markedIds = new ArrayList<>();
         return RemovalTransactions.runOnce(
                         sweeper.transactions,
                         transaction -> selectExpired(transaction, ids)
-                                .thenCompose(expiredIds -> dropOrMark(transaction, expiredIds, markedIds)))
+                                .thenCompose(expiredIds -> dropOrMark(transaction, expiredIds, maxDegree, markedIds)))
                 .thenAccept(droppedCount -> {
                     removedCount += droppedCount + markedIds.size();
                     sweeper.metrics.removedVertices.increment(droppedCount);
@@ -273,8 +279,7 @@ final class ExpiryRound {
 
     /** Drops those of {@code ids} that have few edges, and returns their number. Marks the others and adds them to {@code markedIds}. */
     private CompletableFuture<Integer> dropOrMark(
-            GraphTransaction transaction, List<ElementId> ids, List<ElementId> markedIds) {
-        int maxDegree = sweeper.options.maxAtomicDegree();
+            GraphTransaction transaction, List<ElementId> ids, int maxDegree, List<ElementId> markedIds) {
         return Futures.collectAll(Arrays.stream(Direction.values())
                         .map(direction -> transaction
                                 .getPrefetchReader()

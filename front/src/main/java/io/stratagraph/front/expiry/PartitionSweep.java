@@ -58,27 +58,19 @@ final class PartitionSweep {
 
     void runRound() {
         long startNanos = sweeper.loop.getNanos();
-        long leaseNanos = sweeper.options.getLeaseNanos();
-        long idleNanos = leaseNanos / IDLE_REQUESTS_PER_LEASE;
-        sweeper.view
-                .getRouter()
-                .callLeader(
-                        partition,
-                        ExpiryMethods.ACQUIRE_LEASE,
-                        new LeaseRequest(partition, priority, leaseNanos),
-                        startNanos + idleNanos,
-                        Lease::redirect)
-                .thenCompose(lease -> {
-                    if (lease.abandonedVertex() != null) {
-                        drops.computeIfAbsent(lease.abandonedVertex(), VertexDrop::startAt);
-                    }
-                    OptionalLong nowMillis = sweeper.getConfirmedMillis();
-                    return lease.isGranted() && nowMillis.isPresent()
-                            ? removeExpired(nowMillis.getAsLong(), lease.addedElementCount())
-                            : CompletableFuture.completedFuture(idleNanos);
-                })
-                .thenCompose(durationNanos -> continueDrops(sweeper.loop.getNanos() + idleNanos)
-                        .thenApply(_ -> drops.isEmpty() ? durationNanos : 0))
+        long idleNanos = sweeper.options.getLeaseNanos() / IDLE_REQUESTS_PER_LEASE;
+        CompletableFuture<Long> removal = acquireLease(startNanos + idleNanos)
+                .thenCompose(lease -> adoptAbandonedDrops(lease, startNanos + idleNanos)
+                        .thenCompose(_ -> {
+                            OptionalLong nowMillis = sweeper.getConfirmedMillis();
+                            return lease.isGranted() && nowMillis.isPresent()
+                                    ? removeExpired(nowMillis.getAsLong(), lease.addedElementCount())
+                                    : CompletableFuture.completedFuture(idleNanos);
+                        }));
+        // Drops also continue while expiry is paused or failing.
+        removal.exceptionally(_ -> 0L)
+                .thenCompose(_ -> continueDrops(sweeper.loop.getNanos() + idleNanos))
+                .thenCompose(_ -> removal.thenApply(durationNanos -> drops.isEmpty() ? durationNanos : 0))
                 .whenComplete((durationNanos, error) -> {
                     if (error == null) {
                         failedRoundCount = 0;
@@ -89,6 +81,25 @@ final class PartitionSweep {
                         sweeper.scheduleTask(sweeper.options.pollInterval().toNanos(), this::runRound);
                     }
                 });
+    }
+
+    /** A front server that cannot confirm the time yields to any that can. */
+    private CompletableFuture<Lease> acquireLease(long deadlineNanos) {
+        boolean isPaused = sweeper.getConfirmedMillis().isEmpty()
+                && !sweeper.view.getMap().schema().expiryRules().isEmpty();
+        LeaseRequest request =
+                new LeaseRequest(partition, isPaused ? Long.MIN_VALUE : priority, sweeper.options.getLeaseNanos());
+        return sweeper.view
+                .getRouter()
+                .callLeader(partition, ExpiryMethods.ACQUIRE_LEASE, request, deadlineNanos, Lease::redirect);
+    }
+
+    /** A lease names one abandoned vertex, so this asks for further leases until one names no new vertex. */
+    private CompletableFuture<Void> adoptAbandonedDrops(Lease lease, long deadlineNanos) {
+        ElementId vertex = lease.abandonedVertex();
+        return vertex == null || drops.putIfAbsent(vertex, VertexDrop.startAt(vertex)) != null
+                ? CompletableFuture.completedFuture(null)
+                : acquireLease(deadlineNanos).thenCompose(next -> adoptAbandonedDrops(next, deadlineNanos));
     }
 
     /** Returns how long the round should take with its pause. */

@@ -3,6 +3,8 @@ package io.stratagraph.front.expiry;
 import io.stratagraph.front.transaction.AbortedException;
 import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.front.transaction.TransactionManager;
+import io.stratagraph.model.ErrorCode;
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.runtime.work.WorkClass;
@@ -31,5 +33,11 @@ final class RemovalTransactions {
 
     static boolean isConflict(Throwable error) {
         return Futures.unwrap(error) instanceof AbortedException aborted && aborted.isConflict();
+    }
+
+    /** A removal is invalid only if it exceeds a limit. */
+    static boolean isTooLarge(Throwable error) {
+        return Futures.unwrap(error) instanceof StratagraphException refusal
+                && refusal.getCode() == ErrorCode.INVALID_REQUEST;
     }
 }

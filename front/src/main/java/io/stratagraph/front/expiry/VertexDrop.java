@@ -10,6 +10,7 @@ import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.runtime.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,17 +33,27 @@ public record VertexDrop(ElementId vertex, @Nullable Direction direction, byte @
     }
 
     public CompletableFuture<Progress> runStep(TransactionManager transactions) {
-        return RemovalTransactions.runOnce(
-                transactions,
-                transaction -> transaction
-                        .getReader()
-                        .testVertices(List.of(vertex), VertexQuery.EXISTENCE)
-                        .thenCompose(exists -> exists.getFirst()
-                                ? planStep(transaction)
-                                : CompletableFuture.completedFuture(new Progress(0, null))));
+        return runStep(transactions, Integer.MAX_VALUE);
     }
 
-    private CompletableFuture<Progress> planStep(GraphTransaction transaction) {
+    /** Removes at most {@code maxEdgeCount} edges, and half as many again while they are too large for one transaction. */
+    private CompletableFuture<Progress> runStep(TransactionManager transactions, int maxEdgeCount) {
+        int[] plannedCount = {0};
+        return RemovalTransactions.runOnce(
+                        transactions,
+                        transaction -> transaction
+                                .getReader()
+                                .testVertices(List.of(vertex), VertexQuery.EXISTENCE)
+                                .thenCompose(exists -> exists.getFirst()
+                                        ? planStep(transaction, maxEdgeCount, count -> plannedCount[0] = count)
+                                        : CompletableFuture.completedFuture(new Progress(0, null))))
+                .exceptionallyCompose(error -> plannedCount[0] > 1 && RemovalTransactions.isTooLarge(error)
+                        ? runStep(transactions, plannedCount[0] / 2)
+                        : CompletableFuture.failedFuture(error));
+    }
+
+    private CompletableFuture<Progress> planStep(
+            GraphTransaction transaction, int maxEdgeCount, IntConsumer countListener) {
         transaction.markVertex(vertex, true);
         if (direction == null) {
             transaction.dropVertex(vertex);
@@ -54,8 +65,10 @@ public record VertexDrop(ElementId vertex, @Nullable Direction direction, byte @
                 .getSnapshot()
                 .readAdjacencyPage(vertex, query, cursor)
                 .thenApply(page -> {
-                    page.edges().forEach(transaction::removeEdge);
-                    return new Progress(page.edges().size(), advanceTo(page.cursor()));
+                    int edgeCount = Math.min(maxEdgeCount, page.edges().size());
+                    countListener.accept(edgeCount);
+                    page.edges().subList(0, edgeCount).forEach(transaction::removeEdge);
+                    return new Progress(edgeCount, edgeCount < page.edges().size() ? this : advanceTo(page.cursor()));
                 })
                 // A change of the edge order voids the cursor.
                 .exceptionallyCompose(error -> cursor != null

@@ -6,6 +6,7 @@ import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.KeyValueReader;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** The vertices of one partition between their {@link Mutation.MarkVertex} and their drop. There are few, so all are in memory. */
@@ -15,7 +16,7 @@ public final class MarkedVertices {
     private final StoredMetadata metadata;
 
     /** The loop's time at which this replica last applied or loaded each mark. */
-    private final Map<ElementId, Long> renewalNanos = new LinkedHashMap<>();
+    private final SequencedMap<ElementId, Long> renewalNanos = new LinkedHashMap<>();
 
     MarkedVertices(EventLoop loop, VersionedStore store, StoredMetadata metadata, KeyValueReader disk) {
         this.loop = loop;
@@ -28,13 +29,17 @@ public final class MarkedVertices {
         return !renewalNanos.isEmpty() && renewalNanos.containsKey(vertex);
     }
 
-    /** Returns a vertex whose mark was not renewed for {@code idleNanos}, or null. */
+    /** Returns a vertex whose mark was not renewed for {@code idleNanos}, or null. Successive calls return such vertices in turn. */
     public @Nullable ElementId findAbandonedVertex(long idleNanos) {
-        return renewalNanos.entrySet().stream()
+        ElementId vertex = renewalNanos.entrySet().stream()
                 .filter(mark -> loop.getNanos() - mark.getValue() >= idleNanos)
                 .map(Map.Entry::getKey)
                 .findFirst()
                 .orElse(null);
+        if (vertex != null) {
+            renewalNanos.putLast(vertex, renewalNanos.get(vertex));
+        }
+        return vertex;
     }
 
     void applyMark(Mutation.MarkVertex mark) {

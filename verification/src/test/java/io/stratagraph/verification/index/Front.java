@@ -8,6 +8,9 @@ import io.stratagraph.front.admin.schema.IndexActivator;
 import io.stratagraph.front.admin.schema.IndexNotices;
 import io.stratagraph.front.admin.schema.IndexUpgrader;
 import io.stratagraph.front.admin.schema.SchemaStore;
+import io.stratagraph.front.expiry.ExpiryNotices;
+import io.stratagraph.front.expiry.ExpiryOptions;
+import io.stratagraph.front.expiry.ExpirySweeper;
 import io.stratagraph.front.transaction.GraphReader;
 import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.front.transaction.TransactionManager;
@@ -123,6 +126,14 @@ public final class Front {
 
     void startUpgrader() {
         runtime.getLoop().execute(new IndexUpgrader(runtime, view, transactions)::start);
+    }
+
+    void startExpiry() {
+        runtime.getLoop().execute(new ExpirySweeper(runtime, view, transactions, ExpiryOptions.DEFAULT)::start);
+    }
+
+    List<String> listExpiryNotices() {
+        return run(new ExpiryNotices(view, transactions)::listNotices);
     }
 
     long getCommitCount() {

@@ -1,0 +1,77 @@
+package io.stratagraph.verification.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.front.transaction.RestoreMarker;
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.schema.ExpiryRule;
+import io.stratagraph.model.schema.SchemaSpec;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Expiry and interrupted drops end in time, whatever the sizes of the edges and the number of drops. */
+class VertexRemovalTest {
+    private static final SchemaSpec EXPIRY = new SchemaSpec(
+            List.of(), List.of(), List.of(new ExpiryRule(ExpiryRule.Element.VERTEX, Front.LABEL, Front.KEY, 60)));
+    private static final long OLD_MILLIS = 1_500_000_000_000L;
+
+    private final IndexCluster cluster = new IndexCluster(7, 2, 1);
+    private final Front front = cluster.addFront(false);
+
+    /** The first page of edges has both, which exceed one transaction together. */
+    @Test
+    void expiresVertexWithFewLargeEdges() {
+        front.addVertices(2, id -> id == 0 ? OLD_MILLIS : 2 * OLD_MILLIS);
+        addEdge(1, 1, 400_000);
+        addEdge(2, 16, 1_030_000);
+        front.applySchema(EXPIRY);
+
+        front.startExpiry();
+        cluster.runForSeconds(10);
+
+        assertThat(listVertexIds()).containsExactly(1L);
+    }
+
+    @Test
+    void continuesManyInterruptedDropsTogether() {
+        front.addVertices(40, id -> id);
+        front.startExpiry();
+        front.write(
+                transaction -> LongStream.range(0, 40).forEach(id -> transaction.markVertex(ElementId.of(id), false)));
+
+        cluster.runForSeconds(25);
+
+        assertThat(listVertexIds()).isEmpty();
+    }
+
+    @Test
+    void unfinishedRestorePausesExpiryButNoDrop() {
+        front.addVertices(2, _ -> OLD_MILLIS);
+        front.applySchema(EXPIRY);
+        front.write(transaction -> new RestoreMarker(transaction).writeDigest("digest"));
+        front.write(transaction -> transaction.markVertex(ElementId.of(0), false));
+
+        front.startExpiry();
+        cluster.runForSeconds(25);
+
+        assertThat(listVertexIds()).containsExactly(1L);
+        assertThat(front.listExpiryNotices()).singleElement().asString().contains("restore is unfinished");
+    }
+
+    private void addEdge(long localId, int propertyCount, int valueLength) {
+        Map<String, Object> properties = new TreeMap<>();
+        IntStream.range(0, propertyCount).forEach(index -> properties.put("page" + index, "x".repeat(valueLength)));
+        EdgeKey key = new EdgeKey(ElementId.of(0), "paid", ElementId.of(1), ElementId.of(localId), true);
+        front.write(transaction -> transaction.addEdge(new EdgeRecord(key, properties)));
+    }
+
+    private List<Long> listVertexIds() {
+        return Front.getIds(front.search(reader -> reader.planSearch(Front.createQuery()), Integer.MAX_VALUE));
+    }
+}
