@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the elements that rows name, in one round per kind, and writes only what the rows change. */
@@ -57,6 +58,9 @@ record RowWriter(GraphTransaction transaction) {
                     for (int index = 0; index < rows.size(); index++) {
                         VertexRecord current = merged.getOrDefault(ids.get(index), storedVertices.get(index));
                         merged.put(ids.get(index), merger.mergeVertex(current, rows.get(index)));
+                        if (storedVertices.get(index) != null) {
+                            registerReads(rows.get(index));
+                        }
                     }
                     for (int index = 0; index < rows.size(); index++) {
                         VertexRecord vertex = merged.remove(ids.get(index));
@@ -69,6 +73,13 @@ record RowWriter(GraphTransaction transaction) {
                             .map(count -> new LoadResult.MultiValuedCount(count.getKey(), count.getValue()))
                             .toList());
                 });
+    }
+
+    /** A stored value decides whether {@code row} writes, also if it turns out to need no change. */
+    private void registerReads(LoadRow.VertexRow row) {
+        transaction.registerRead(new ReadCondition.VertexExistence(row.id()));
+        Stream.concat(row.properties().stream().map(LoadRow.Property::key), row.wholeProperties().keySet().stream())
+                .forEach(key -> transaction.registerRead(new ReadCondition.Property(row.id(), key)));
     }
 
     private static void countMultiValuedKeys(
@@ -120,7 +131,7 @@ record RowWriter(GraphTransaction transaction) {
         }
         vertex.properties().forEach((key, values) -> {
             if (!values.equals(stored.getValues(key))) {
-                transaction.registerRead(new ReadCondition.Property(vertex.id(), key));
+
                 transaction.setProperty(vertex.id(), key, values);
             }
         });

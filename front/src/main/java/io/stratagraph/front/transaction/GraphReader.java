@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>In a read-only transaction, queries go to storage as they are. In a write transaction, edges are always whole,
  * and so is a vertex if the query names any key; the keys decide which read conditions a registering reader adds. The
- * value of a claim is always registered. A search registers its hits but no range, so it excludes only the phantoms of other upserts; see {@link UpsertGuard}.
+ * value of a claim is always registered. So is a search; see {@link VertexFinder}.
  */
 public final class GraphReader {
     /** Storage sorts by reading all edges of a vertex once per few hundred results, which is quadratic without a bound. */
@@ -108,17 +108,24 @@ public final class GraphReader {
 
     /** Returns the number of edges at each vertex. The output of {@code query} must be {@code COUNT}. */
     public CompletableFuture<long[]> countEdges(List<ElementId> ids, AdjacencyQuery query) {
-        CompletableFuture<List<Page<Integer>>> firstPages;
-        if (state == null || state.writes().isEmpty()) {
-            registerAdjacency(ids, query);
-            firstPages = snapshot.readAdjacency(ids, query, page -> List.of(page.count()));
-        } else {
-            firstPages = readEdges(ids, query)
-                    .thenApply(pages -> pages.stream()
-                            .map(page -> page.mapPages(edges -> List.of(edges.size())))
-                            .toList());
+        if (state != null && !state.writes().isEmpty()) {
+            return readEdges(ids, query)
+                    .thenCompose(pages -> new EdgeCounter(pages.stream()
+                                    .map(page -> page.mapPages(edges -> List.of(edges.size())))
+                                    .toList())
+                            .countEdges());
         }
-        return firstPages.thenCompose(pages -> new EdgeCounter(pages).countEdges());
+        CompletableFuture<long[]> result = snapshot.readAdjacency(ids, query, page -> List.of(page.count()))
+                .thenCompose(pages -> new EdgeCounter(pages).countEdges());
+        ReadSet readSet = reads;
+        return readSet == null
+                ? result
+                : result.thenApply(counts -> {
+                    for (int index = 0; index < counts.length; index++) {
+                        readSet.addListRead(ids.get(index), query, null, counts[index] == 0);
+                    }
+                    return counts;
+                });
     }
 
     /** Returns the summary at each vertex of the {@linkplain AdjacencyQuery#getSummarizedKey summarized key} of {@code query}. */

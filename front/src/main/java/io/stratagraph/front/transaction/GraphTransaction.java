@@ -9,6 +9,7 @@ import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.runtime.work.RequestContext;
 import java.util.List;
@@ -63,6 +64,13 @@ public final class GraphTransaction {
     public void registerRead(ReadCondition condition) {
         if (state != null) {
             state.reads().addQueryRead(condition);
+        }
+    }
+
+    /** Like {@link #registerRead}, for the result of {@code query} at {@code vertex}. {@code isEmpty} is false if it is known to have an edge. */
+    public void registerListRead(ElementId vertex, AdjacencyQuery query, boolean isEmpty) {
+        if (state != null) {
+            state.reads().addListRead(vertex, query, null, isEmpty);
         }
     }
 

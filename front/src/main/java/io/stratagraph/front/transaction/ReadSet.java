@@ -10,7 +10,10 @@ import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.EdgeRanges;
+import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.ValuePredicate;
 import io.stratagraph.model.query.VertexQuery;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,6 +30,8 @@ final class ReadSet {
     /** Storage tests each recent change of a list against each of its ranges, so further ranges become the whole list. */
     private static final int MAX_RANGE_COUNT_PER_LIST = 8;
 
+    private static final Set<Operator> INEQUALITIES = Set.of(Operator.LT, Operator.LTE, Operator.GT, Operator.GTE);
+
     private final WriteSet writes;
     private final Set<ReadCondition> distinctConditions = new HashSet<>();
     private final List<ReadCondition> conditions = new ArrayList<>();
@@ -34,6 +39,7 @@ final class ReadSet {
     /** Null until the first search by index or scan, so that other transactions pay nothing. */
     private @Nullable UpsertGuard upsertGuard;
 
+    private final SearchSet searches = new SearchSet();
     private final Map<ReadCondition.Adjacency, Integer> rangeCounts = new HashMap<>();
 
     /** What queries read under {@link Isolation#SNAPSHOT}, and a later write may still require to be validated. */
@@ -53,6 +59,16 @@ final class ReadSet {
 
     void setIsolation(Isolation newIsolation) {
         isolation = newIsolation;
+    }
+
+    Isolation getIsolation() {
+        return isolation;
+    }
+
+    /** Returns the searches, for the caller to add at most one. */
+    SearchSet getSearches() {
+        checkConditionCount();
+        return searches;
     }
 
     /** Adds a condition that is validated under any isolation. */
@@ -107,7 +123,7 @@ final class ReadSet {
     }
 
     int getConditionCount() {
-        return conditions.size() + snapshotReads.size();
+        return conditions.size() + snapshotReads.size() + searches.getCount();
     }
 
     /** Adds what {@code query} tests and returns at {@code vertex}, except what the transaction wrote itself. */
@@ -135,12 +151,40 @@ final class ReadSet {
         query.forEachReadCondition(vertex, this::addCondition);
     }
 
+    /**
+     * Adds what the result of {@code query} at {@code vertex} depends on.
+     *
+     * @param lastEdge the edge with which the result reached the limit, or null
+     * @param isEmpty false if the result is known to have an edge
+     */
+    void addListRead(ElementId vertex, AdjacencyQuery query, @Nullable EdgeRecord lastEdge, boolean isEmpty) {
+        if (isolation == Isolation.SNAPSHOT && mayPrecedeAddition(query, isEmpty)) {
+            query.forEachReadCondition(vertex, lastEdge, snapshotReads::add);
+            checkConditionCount();
+        } else {
+            query.forEachReadCondition(vertex, lastEdge, this::addQueryRead);
+        }
+    }
+
+    /** Tells the look-up of an upsert from a check that found edges in a window, counted some, or took the first in an order. */
+    private static boolean mayPrecedeAddition(AdjacencyQuery query, boolean isEmpty) {
+        if (!isEmpty && query.output() == AdjacencyQuery.Output.COUNT) {
+            return false;
+        }
+        List<ValuePredicate> predicates = query.filters().stream()
+                .flatMap(filter -> filter.predicates().stream())
+                .toList();
+        boolean hasWindow = predicates.stream().map(ValuePredicate::operator).anyMatch(INEQUALITIES::contains);
+        return predicates.stream().anyMatch(UniqueLookups::testsEquality)
+                || (query.order() == null && (isEmpty || !hasWindow));
+    }
+
     /** Adds what the query's {@code result} at {@code vertex} depends on. No edge after a reached limit can change it. */
     void addEdgesRead(ElementId vertex, AdjacencyQuery query, Page<EdgeRecord> result) {
         List<EdgeRecord> edges = result.items();
         // The transaction may have changed the order value of an edge after storage selected it.
         boolean endsAtLimit = !edges.isEmpty() && edges.size() >= query.limit() && !isReplaced(edges.getLast());
-        query.forEachReadCondition(vertex, endsAtLimit ? edges.getLast() : null, this::addQueryRead);
+        addListRead(vertex, query, endsAtLimit ? edges.getLast() : null, edges.isEmpty());
     }
 
     /** Returns the condition that covers the half of {@code edge} in {@code direction}, and its parallel edges. */
@@ -175,6 +219,7 @@ final class ReadSet {
         if (!snapshotReads.isEmpty()) {
             snapshotReads.forEach(this::addWrittenProperties);
             addWrittenPairs();
+            snapshotReads.stream().filter(this::coversAddedEdge).forEach(this::addCondition);
         }
         return conditions;
     }
@@ -188,6 +233,17 @@ final class ReadSet {
             excludedKeys.forEach(keys::remove);
             keys.forEach(key -> addCondition(new ReadCondition.Property(vertex, key)));
         }
+    }
+
+    private boolean coversAddedEdge(ReadCondition read) {
+        ReadCondition widened = read instanceof ReadCondition.AdjacencyRange range ? range.list() : read;
+        return widened instanceof ReadCondition.Adjacency list
+                && list.neighbor() == null
+                && !distinctConditions.contains(list)
+                && writes.getEdgeChanges(list.vertex(), list.direction()).stream()
+                        .anyMatch(change -> change.stored == null
+                                && change.current != null
+                                && EdgeRanges.coversEdge(read, list.direction(), change.current));
     }
 
     /** Looks the conditions up by edge, because a vertex may have many of both. */

@@ -11,10 +11,12 @@ import io.stratagraph.front.search.IndexClient;
 import io.stratagraph.front.search.SnapshotExpiredException;
 import io.stratagraph.front.transaction.GraphTransaction.Mode;
 import io.stratagraph.model.ErrorCode;
+import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.ReadPolicy;
 import io.stratagraph.protocol.transaction.AbortReason;
@@ -209,11 +211,16 @@ public final class TransactionManager {
         if (mutations.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
+        WriteState state = transaction.getWriteState();
+        ClusterMap map = view.getMap();
         CommitRequest request = new CommitRequest(
                 transaction.getTimestamp(),
                 transaction.getSchema().version(),
                 mutations,
-                transaction.getWriteState().reads().collectConditions(),
+                state.reads().collectConditions(),
+                map.featureVersion().includes(FeatureVersion.SEARCH_VALIDATION)
+                        ? state.reads().getSearches().collectConditions(state.writes(), map.getPartitionCount())
+                        : List.of(),
                 transaction.getContext().getDeadlineNanos(),
                 forwardsIntents);
         return coordinator.commit(request).thenAccept(result -> {

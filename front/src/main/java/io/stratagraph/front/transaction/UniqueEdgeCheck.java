@@ -28,7 +28,9 @@ final class UniqueEdgeCheck {
         if (index == null) {
             return PASSED;
         }
-        return testForVertices(transaction.getPrefetchReader(), index).thenCompose(hasVertices -> {
+        GraphReader reader = new GraphReader(
+                transaction.snapshot, transaction.finder.withoutValidation(), transaction.getWriteState(), false);
+        return testForVertices(reader, index).thenCompose(hasVertices -> {
             if (!hasVertices) {
                 throw StratagraphException.invalidRequest(
                         ("An edge has the label and property of unique index=%s, but no vertex does. Indexes cover"

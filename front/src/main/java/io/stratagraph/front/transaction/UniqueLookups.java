@@ -72,11 +72,11 @@ final class UniqueLookups {
         return operand instanceof String || LiteralUniqueCheck.findGuard(index, operand) == null;
     }
 
-    private static boolean testsEquality(ValuePredicate predicate) {
+    static boolean testsEquality(ValuePredicate predicate) {
         return predicate.operator() == Operator.EQ || predicate.operator() == Operator.WITHIN;
     }
 
-    private static Collection<?> getOperands(ValuePredicate predicate) {
+    static Collection<?> getOperands(ValuePredicate predicate) {
         return predicate.operator() == Operator.EQ ? List.of(predicate.operand()) : (Collection<?>) predicate.operand();
     }
 }

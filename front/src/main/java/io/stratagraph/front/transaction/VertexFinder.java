@@ -17,6 +17,7 @@ import io.stratagraph.model.query.Disjunction;
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
+import io.stratagraph.model.query.SearchCondition;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.runtime.Futures;
@@ -39,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Vertices that earlier writes of the transaction may have added to a result are evaluated from the write set, and
  * their stored hits are skipped. An interactive transaction outlives its request, so it repeats each search at a new timestamp and
  * fails as retryable if the two results differ: a search never silently returns stale data.
+ *
+ * <p>In a write transaction, the finder registers what keeps other elements out of a result: the search itself, and the tested keys of
+ * the vertices that it evaluates one by one. The caller registers the hits that it uses.
  */
 final class VertexFinder {
     private static final int MAX_PAGE_SIZE = 4096;
@@ -47,12 +51,28 @@ final class VertexFinder {
     private final Snapshot snapshot;
     private final @Nullable WriteState state;
     private final boolean isInteractive;
+    private final boolean registersSearches;
 
     VertexFinder(IndexClient indexClient, Snapshot snapshot, @Nullable WriteState state, boolean isInteractive) {
+        this(indexClient, snapshot, state, isInteractive, true);
+    }
+
+    private VertexFinder(
+            IndexClient indexClient,
+            Snapshot snapshot,
+            @Nullable WriteState state,
+            boolean isInteractive,
+            boolean registersSearches) {
         this.indexClient = indexClient;
         this.snapshot = snapshot;
         this.state = state;
         this.isInteractive = isInteractive;
+        this.registersSearches = registersSearches;
+    }
+
+    /** Returns a finder for searches whose results may have changed by the commit. */
+    VertexFinder withoutValidation() {
+        return new VertexFinder(indexClient, snapshot, state, false, false);
     }
 
     @Nullable
@@ -151,10 +171,11 @@ final class VertexFinder {
         UniqueLookups.registerLiteralReads(snapshot.getSchema(), query, writeState.reads());
         Set<ElementId> changedIds =
                 writeState.writes().getWrittenValues().findCandidates(query.filters(), search.order);
-        return writeState
-                .readVertices(List.copyOf(changedIds), query)
+        Isolation isolation = writeState.reads().getIsolation();
+        return testCandidates(writeState, changedIds, search)
                 .thenCombine(
-                        findStoredWhole(writeState, search, expectedCount),
+                        findStoredWhole(writeState, search, expectedCount)
+                                .thenApply(page -> trackPages(writeState.reads(), page, search, isolation)),
                         (changed, stored) -> stored.mapPages(hits -> applyWrites(writeState, hits, changedIds, union))
                                 .mergeItems(
                                         removeNulls(changed).stream()
@@ -163,12 +184,40 @@ final class VertexFinder {
                                         createComparator(search.order)));
     }
 
+    /** Registers the tested keys of all {@code ids}, since a write of those of a rejected vertex can change the result too. */
+    private CompletableFuture<List<@Nullable VertexRecord>> testCandidates(
+            WriteState writeState, Set<ElementId> ids, VertexSearch search) {
+        VertexQuery query = search.query;
+        List<String> orderKeys = search.order == null ? List.of() : List.of(search.order.key());
+        VertexQuery tested = new VertexQuery(query.labels(), query.filters(), true, orderKeys);
+        if (registersSearches) {
+            ids.forEach(id -> writeState.reads().addVertexRead(id, tested));
+        }
+        return writeState.readVertices(List.copyOf(ids), query);
+    }
+
+    private Page<VertexRecord> trackPages(
+            ReadSet reads, Page<VertexRecord> page, VertexSearch search, Isolation isolation) {
+        if (!registersSearches) {
+            return page;
+        }
+        VertexQuery query = search.query;
+        return search.order == null
+                ? reads.getSearches()
+                        .trackPages(page, new SearchCondition(false, query.labels(), query.filters(), null), isolation)
+                : reads.getSearches().trackOrderedPages(page, query, search.order, isolation);
+    }
+
     /** Scans the snapshot for the edges that have one of {@code labels}, or any if that is empty, and match {@code filters}. */
     CompletableFuture<Page<EdgeRecord>> scanStoredEdges(List<String> labels, List<PropertyFilter> filters) {
-        return isInteractive
+        ReadSet reads = Objects.requireNonNull(state).reads();
+        Isolation isolation = reads.getIsolation();
+        CompletableFuture<Page<EdgeRecord>> firstPage = isInteractive
                 ? SearchComparison.searchAndCompare(
                         snapshot, source -> Scan.scanEdges(source, labels, filters), EdgeRecord::equals)
                 : Scan.scanEdges(snapshot, labels, filters);
+        return firstPage.thenApply(page ->
+                reads.getSearches().trackPages(page, new SearchCondition(true, labels, filters, null), isolation));
     }
 
     /** Returns the vertices of the snapshot that have one of {@code values} in any spelling, from the postings. */
@@ -190,7 +239,7 @@ final class VertexFinder {
                     Set<ElementId> candidates = decodeOwners(owners);
                     claims.forEach(
                             claim -> candidates.addAll(writeState.writes().getClaimCandidates(claim)));
-                    return writeState.readVertices(List.copyOf(candidates), search.query);
+                    return testCandidates(writeState, candidates, search);
                 })
                 .thenApply(records -> Page.ofLast(removeNulls(records)));
     }

@@ -33,15 +33,16 @@ public final class EdgeRanges {
         }
         for (Bound bound : range.bounds()) {
             Object value = edge.properties().get(bound.key());
-            if (value == null) {
-                return false;
-            }
-            int comparison = GremlinValues.compareForOrder(value, bound.value());
-            if (bound.isUpper() ? comparison > 0 : comparison < 0) {
+            if (value == null || !isWithinBound(value, bound)) {
                 return false;
             }
         }
         return range.list().covers(half, edge.key());
+    }
+
+    public static boolean isWithinBound(Object value, Bound bound) {
+        int comparison = GremlinValues.compareForOrder(value, bound.value());
+        return bound.isUpper() ? comparison <= 0 : comparison >= 0;
     }
 
     /** Returns bounds that hold for every edge that {@code query} matches and does not order after {@code lastEdge}. */

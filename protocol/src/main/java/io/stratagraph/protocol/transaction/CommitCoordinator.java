@@ -153,6 +153,9 @@ public final class CommitCoordinator {
                     .conditions()
                     .add(condition);
         }
+        if (!request.searches().isEmpty()) {
+            map.partitions().forEach(partition -> shares.computeIfAbsent(partition.id(), _ -> new Share()));
+        }
         return shares;
     }
 
@@ -204,7 +207,7 @@ public final class CommitCoordinator {
                         recoveryDelayMillis,
                         participants,
                         PrepareRecord.MUTATIONS_CODEC.toBytes(share.mutations()),
-                        PrepareRecord.CONDITIONS_CODEC.toBytes(share.conditions()));
+                        new PrepareRecord.Conditions(share.conditions(), request.searches()).encodeConditions());
                 getWindow(partition).beginPrepare();
                 router.callLeader(
                                 partition,

@@ -2,6 +2,7 @@ package io.stratagraph.protocol.transaction;
 
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.model.query.SearchCondition;
 import java.util.List;
 
 /**
@@ -9,6 +10,7 @@ import java.util.List;
  *
  * @param startTimestamp the snapshot at which {@code conditions} were read
  * @param schemaVersion the schema from which the claims among {@code mutations} were derived
+ * @param searches make every partition a participant. Empty before {@code FeatureVersion.SEARCH_VALIDATION}
  * @param deadlineNanos the event loop time by which the attempt has a result
  * @param returnsIntents whether participants report their intent records, which costs one response from each
  */
@@ -17,6 +19,7 @@ public record CommitRequest(
         long schemaVersion,
         List<Mutation> mutations,
         List<ReadCondition> conditions,
+        List<SearchCondition> searches,
         long deadlineNanos,
         boolean returnsIntents) {
     public CommitRequest(
@@ -25,6 +28,6 @@ public record CommitRequest(
             List<Mutation> mutations,
             List<ReadCondition> conditions,
             long deadlineNanos) {
-        this(startTimestamp, schemaVersion, mutations, conditions, deadlineNanos, false);
+        this(startTimestamp, schemaVersion, mutations, conditions, List.of(), deadlineNanos, false);
     }
 }

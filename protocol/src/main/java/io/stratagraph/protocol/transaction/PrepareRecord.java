@@ -6,6 +6,7 @@ import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.model.query.SearchCondition;
 import java.util.List;
 
 /**
@@ -14,6 +15,7 @@ import java.util.List;
  *
  * @param recoveryDelayMillis how long a participant waits for the decision before it starts recovery
  * @param participants the ids of all participating partitions, ascending
+ * @param encodedConditions the list of read conditions. From {@code FeatureVersion.SEARCH_VALIDATION} on, a list of search conditions may follow it
  */
 public record PrepareRecord(
         TransactionKey key,
@@ -28,6 +30,9 @@ public record PrepareRecord(
     public static final Codec<List<ReadCondition>> CONDITIONS_CODEC =
             Codecs.forList(Codecs.forType(ReadCondition.class));
 
+    public static final Codec<List<SearchCondition>> SEARCHES_CODEC =
+            Codecs.forList(Codecs.forType(SearchCondition.class));
+
     private static final int MAX_INLINE_DECODE_BYTES = 32 << 10;
 
     /** Returns whether the prepare entry itself commits the transaction. */
@@ -39,8 +44,22 @@ public record PrepareRecord(
         return MUTATIONS_CODEC.fromBytes(encodedMutations);
     }
 
-    public List<ReadCondition> decodeConditions() {
-        return CONDITIONS_CODEC.fromBytes(encodedConditions);
+    /** What the participant validates and locks. */
+    public record Conditions(List<ReadCondition> reads, List<SearchCondition> searches) {
+        public byte[] encodeConditions() {
+            ByteWriter writer = new ByteWriter();
+            CONDITIONS_CODEC.encode(writer, reads);
+            if (!searches.isEmpty()) {
+                SEARCHES_CODEC.encode(writer, searches);
+            }
+            return writer.toByteArray();
+        }
+    }
+
+    public Conditions decodeConditions() {
+        ByteReader reader = new ByteReader(encodedConditions);
+        List<ReadCondition> reads = CONDITIONS_CODEC.decode(reader);
+        return new Conditions(reads, reader.hasRemaining() ? SEARCHES_CODEC.decode(reader) : List.of());
     }
 
     /** Returns whether decoding takes too long for an event loop. */

@@ -4,18 +4,31 @@ import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.PartitionRouter;
 import io.stratagraph.protocol.transaction.TransactionMethods.FenceRequest;
 import io.stratagraph.protocol.transaction.TransactionMethods.ResolveRequest;
+import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Finishes a transaction whose prepares may not all have arrived, by fencing it at each participant that has no record.
  * Any number of servers may do so at once.
+ *
+ * <p>A transaction with a search has every partition as a participant. So that its fences stay linear in their number, only the first
+ * few, the <b>deciders</b>, fence all of them. The others fence the deciders, and so learn the decision.
  */
 public final class TransactionRecovery {
+    private static final int MAX_SYMMETRIC_PARTICIPANT_COUNT = 16;
+    private static final int DECIDER_COUNT = 3;
+
     private final PartitionRouter router;
 
     public TransactionRecovery(ClusterView view) {
         this.router = view.getRouter();
+    }
+
+    /** Returns whether {@code partition} relies on the deciders of {@code record}. */
+    public static boolean delegatesDecision(PrepareRecord record, int partition) {
+        int[] participants = record.participants();
+        return participants.length > MAX_SYMMETRIC_PARTICIPANT_COUNT && partition >= participants[DECIDER_COUNT];
     }
 
     /**
@@ -25,18 +38,19 @@ public final class TransactionRecovery {
      * until {@code partition} has resolved it. The caller must apply the result through its log, where it has no effect
      * if the caller's state was stale and the transaction is resolved already.
      *
-     * @return the commit timestamp or {@link ResolveRequest#ABORTED}; empty if a participant did not respond in time
+     * @return the commit timestamp or {@link ResolveRequest#ABORTED}; empty if a participant did not respond in time, or no decider has decided
      */
     public CompletableFuture<OptionalLong> decide(
             PrepareRecord record, int partition, long minCommitTimestamp, long deadlineNanos) {
         CompletableFuture<OptionalLong> result = new CompletableFuture<>();
         VoteTally tally = new VoteTally(record.participants().length);
         tally.add(new TransactionStatus.Prepared(minCommitTimestamp));
-        int[] outstandingCount = {record.participants().length - 1};
-        for (int participant : record.participants()) {
-            if (participant == partition) {
-                continue;
-            }
+        int[] targets = Arrays.stream(record.participants())
+                .limit(delegatesDecision(record, partition) ? DECIDER_COUNT : Integer.MAX_VALUE)
+                .filter(participant -> participant != partition)
+                .toArray();
+        int[] outstandingCount = {targets.length};
+        for (int participant : targets) {
             fence(participant, record.key(), deadlineNanos).whenComplete((status, error) -> {
                 if (error == null) {
                     tally.add(status);

@@ -50,6 +50,7 @@ final class ChangeLog extends ChangeChains {
     private final LongArrayList passedAddresses = new LongArrayList();
     private long endAddress = firstSequence << CHUNK_BITS;
     private long maxTimestamp;
+    private long maxCollectedTimestamp;
     private long retainedBytes;
     private long appendedBytes;
     private long collectedBytes;
@@ -151,6 +152,31 @@ final class ChangeLog extends ChangeChains {
         copyCount--;
     }
 
+    /** Returns an address at or below those of all records above {@code timestamp}. It is not retained if one of them was collected. */
+    long findStartAddress(long timestamp) {
+        if (maxCollectedTimestamp > timestamp) {
+            return 0;
+        }
+        for (int index = 0; index < chunks.size(); index++) {
+            if (chunks.get(index).maxTimestamp > timestamp) {
+                return (firstSequence + index) << CHUNK_BITS;
+            }
+        }
+        return endAddress;
+    }
+
+    /** Adds the records from the retained {@code fromAddress} to the end of its chunk to {@code changes}, and returns the next address. */
+    long readChunk(long fromAddress, List<Change> changes) {
+        int index = getChunkIndex(fromAddress);
+        Chunk chunk = chunks.get(index);
+        for (int offset = (int) fromAddress & OFFSET_MASK;
+                offset < chunk.length;
+                offset += changes.getLast().getLength()) {
+            changes.add(new Change(chunk.bytes, offset));
+        }
+        return index + 1 < chunks.size() ? (firstSequence + index + 1) << CHUNK_BITS : endAddress;
+    }
+
     /** Returns the packed records from the retained {@code fromAddress} on. Other threads may read them until they are collected. */
     List<Slice> sliceFrom(long fromAddress) {
         List<Slice> slices = new ArrayList<>();
@@ -171,6 +197,7 @@ final class ChangeLog extends ChangeChains {
         int count = 0;
         int maxCount = Math.min(chunks.size() - 1, getChunkIndex(address));
         while (count < maxCount && retainedBytes > maxBytes && chunks.get(count).maxTimestamp <= timestamp) {
+            maxCollectedTimestamp = Math.max(maxCollectedTimestamp, chunks.get(count).maxTimestamp);
             byte[] bytes = chunks.get(count++).bytes;
             retainedBytes -= bytes.length;
             collectedBytes += bytes.length;

@@ -340,6 +340,10 @@ public final class GraphStore implements AutoCloseable {
         return invalidExpiryTimes;
     }
 
+    public SearchMatcher getSearchMatcher() {
+        return new SearchMatcher(store, layout, names);
+    }
+
     public MarkedVertices getMarkedVertices() {
         return marks;
     }

@@ -253,6 +253,24 @@ final class VersionedStore {
         return log.findNewestChangeFrom(layout.getBucket(range.fromKey()), address, range) != null;
     }
 
+    /** See {@link ChangeLog#findStartAddress}. The result is not retained either if {@code timestamp} is below the history floor. */
+    long findHistoryStart(long timestamp) {
+        return isReadable(timestamp) ? log.findStartAddress(timestamp) : 0;
+    }
+
+    /** See {@link ChangeLog#readChunk}. */
+    long readChunk(long fromAddress, List<Change> changes) {
+        return log.readChunk(fromAddress, changes);
+    }
+
+    /** Returns the newest row {@code key} or its {@link RowStub}, or null if neither is in memory. */
+    @Nullable
+    Slice findNewestRow(byte[] key) {
+        Slice cached = findValue(Slice.of(key));
+        byte[] unwritten = cached == null || RowStub.isMarked(cached) ? findUnwrittenValue(key) : null;
+        return unwritten == null ? cached : Slice.of(unwritten);
+    }
+
     boolean isRetained(long address) {
         return log.isRetained(address);
     }

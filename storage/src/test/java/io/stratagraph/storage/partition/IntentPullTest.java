@@ -72,6 +72,7 @@ class IntentPullTest {
                 1,
                 List.of(setValue(vertex, 11), setValue(other, 21)),
                 List.of(),
+                List.of(),
                 client.getDeadlineNanos(),
                 true))));
 

@@ -194,14 +194,24 @@ final class StorageClient {
 
     CompletableFuture<TransactionStatus> startPrepare(
             int partition, TransactionKey key, int[] participants, List<ReadCondition> conditions, Mutation mutation) {
+        return startPrepare(
+                partition, key, participants, new PrepareRecord.Conditions(conditions, List.of()), List.of(mutation));
+    }
+
+    CompletableFuture<TransactionStatus> startPrepare(
+            int partition,
+            TransactionKey key,
+            int[] participants,
+            PrepareRecord.Conditions conditions,
+            List<Mutation> mutations) {
         PrepareRecord record = new PrepareRecord(
                 key,
                 key.attemptTimestamp(),
                 view.getMap().schema().version(),
                 MANUAL_RECOVERY_DELAY_MILLIS,
                 participants,
-                PrepareRecord.MUTATIONS_CODEC.toBytes(List.of(mutation)),
-                PrepareRecord.CONDITIONS_CODEC.toBytes(conditions));
+                PrepareRecord.MUTATIONS_CODEC.toBytes(mutations),
+                conditions.encodeConditions());
         PrepareRequest request =
                 new PrepareRequest(partition, getEpoch(), record, MANUAL_RECOVERY_DELAY_MILLIS / 3, false);
         return submit(() -> view.getRouter()

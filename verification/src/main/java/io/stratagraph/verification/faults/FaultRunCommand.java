@@ -147,6 +147,8 @@ public final class FaultRunCommand implements Callable<Integer> {
         Random random = new Random(seed);
         Random faultRandom = new Random(random.nextLong());
         try (RoundSeries rounds = new RoundSeries(cluster, clientOptions, log, outputDirectory, random)) {
+            // Storage validates searches only after an upgrade is finalized.
+            boolean checksPhantoms = !cluster.runsOldRelease();
             if (cluster.runsOldRelease()) {
                 Scenario upgrade = new ReleaseUpgrade(cluster, log);
                 rounds.runRound(
@@ -159,7 +161,7 @@ public final class FaultRunCommand implements Callable<Integer> {
             try (BackgroundBenchmark benchmark = benchmarkRate == 0
                     ? null
                     : new BackgroundBenchmark(cluster, benchmarkRate, benchmarkDuration, outputDirectory)) {
-                runRounds(cluster, rounds, log, faultRandom);
+                runRounds(cluster, rounds, log, faultRandom, checksPhantoms);
                 rounds.checkFinalStates();
                 if (benchmark != null) {
                     benchmark.checkAnswers(log);
@@ -168,7 +170,8 @@ public final class FaultRunCommand implements Callable<Integer> {
         }
     }
 
-    private void runRounds(ClusterUnderTest cluster, RoundSeries rounds, EventLog log, Random faultRandom)
+    private void runRounds(
+            ClusterUnderTest cluster, RoundSeries rounds, EventLog log, Random faultRandom, boolean checksPhantoms)
             throws Exception {
         Scenario randomFaults = new RandomFaults(cluster, log, faultRandom, faults);
         List<Scenario> steps = new ArrayList<>();
@@ -183,6 +186,9 @@ public final class FaultRunCommand implements Callable<Integer> {
             Scenario scenario = steps.isEmpty() ? randomFaults : steps.get(index);
             if (steps.isEmpty() && backupInterval > 0 && index % backupInterval == 0) {
                 scenario = rounds.createBackupCheck().runDuring(scenario);
+            }
+            if (steps.isEmpty() && checksPhantoms) {
+                scenario = rounds.addPhantomCheck(scenario);
             }
             rounds.runRound(scenario, isLast ? remaining : ROUND_DURATION, isLast || !verifiesOnlyAtEnd, isLast);
         }

@@ -2,6 +2,7 @@ package io.stratagraph.verification.faults;
 
 import io.stratagraph.verification.faults.client.Clients;
 import io.stratagraph.verification.faults.client.FrontConnections;
+import io.stratagraph.verification.faults.client.PhantomRaces;
 import io.stratagraph.verification.faults.cluster.ClusterUnderTest;
 import io.stratagraph.verification.faults.history.Promise;
 import io.stratagraph.verification.faults.scenario.BackupCheck;
@@ -40,6 +41,25 @@ final class RoundSeries implements AutoCloseable {
     /** Returns a check for the next round. */
     BackupCheck createBackupCheck() {
         return new BackupCheck(cluster, log, new Random(random.nextLong()), Map.copyOf(stateHashes));
+    }
+
+    /** Returns {@code faults} for the next round, with {@link PhantomRaces} beside them. */
+    Scenario addPhantomCheck(Scenario faults) {
+        return (clients, duration) -> {
+            PhantomRaces races =
+                    new PhantomRaces(connections, runId + "." + roundNumber + "/race", new Random(roundNumber));
+            try (races) {
+                faults.injectFaults(clients, duration);
+            }
+            Map<String, Long> winnerCounts = races.countWinners();
+            log.addCount("races of searching writes with a winner", winnerCounts.size());
+            winnerCounts.forEach((race, count) -> {
+                if (count > 1) {
+                    log.reportViolation(
+                            Promise.ISOLATION, "Both writes of race=%s missed the other's vertex".formatted(race));
+                }
+            });
+        };
     }
 
     /** The round's history file stays if {@code keepsHistory} or after a violation. */

@@ -27,7 +27,9 @@ class FaultRunTest {
                 "--node-option=--storage-loops=2",
                 "--faults=empty_and_pause_storage,partition_within_storage,roll_back_and_restart_storage");
 
-        assertThat(report).contains("backups restored and checked");
+        assertThat(report)
+                .contains("backups restored and checked")
+                .containsPattern("races of searching writes with a winner +[1-9]");
     }
 
     @Test

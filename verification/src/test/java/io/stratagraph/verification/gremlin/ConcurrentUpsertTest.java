@@ -5,17 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.verification.cluster.TestCluster;
 import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.tinkerpop.gremlin.driver.Client;
 import org.apache.tinkerpop.gremlin.driver.Result;
 import org.apache.tinkerpop.gremlin.driver.ResultSet;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
 import org.apache.tinkerpop.gremlin.structure.T;
 import org.apache.tinkerpop.gremlin.structure.Transaction;
 import org.junit.jupiter.api.AfterAll;
@@ -24,6 +30,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Races the spellings of get-or-create through two front servers. In a script, KEY and VALUE are placeholders. */
@@ -31,6 +38,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ConcurrentUpsertTest {
     private static final int CLIENT_COUNT = 16;
     private static final AtomicInteger NEXT_VALUE = new AtomicInteger(1);
+
+    private static final List<String> KEYS = List.of("'indexed'", "'unindexed'", "'unique'");
+
+    /** {@code withSideEffect()} selects the fallback. */
+    private static final List<String> SOURCES = List.of("g.", "g.withSideEffect('unused', 0).");
 
     private static TestCluster cluster;
     private static List<Client> clients;
@@ -76,7 +88,7 @@ class ConcurrentUpsertTest {
                 "V('a').coalesce(out('owns').has(KEY, VALUE), addE('owns').to(addV('card').property(KEY, VALUE)))"
             })
     void concurrentUpsertsLeaveOneVertex(String steps) {
-        for (String key : List.of("'indexed'", "'unindexed'", "'unique'")) {
+        for (String key : KEYS) {
             assertOneElementAfterRace(steps.replace("KEY", key), "V().has('card', %s, VALUE)".formatted(key));
         }
     }
@@ -129,20 +141,105 @@ class ConcurrentUpsertTest {
     }
 
     @Test
-    void countsBetweenWritesDoNotConflict() {
+    void secondOfTwoTransactionsThatCountWhatTheOtherAddsFails() {
+        assertSecondCommitFails(inside -> {
+            inside.addV("counted").iterate();
+            assertThat(inside.V().hasLabel("counted").count().next()).isOne();
+            inside.addV("counted").iterate();
+        });
+
+        assertThat(g.V().hasLabel("counted").count().next()).isEqualTo(2);
+    }
+
+    /** Vertex xVALUE is a card whose KEY is VALUE0. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            V().has('card', KEY, VALUE1) | addV('card').property(KEY, VALUE1) | false
+            V().has('card', KEY, VALUE1) | V('xVALUE').property(KEY, VALUE1) | false
+            V().has('card', KEY, VALUE1) | addV('card').property(KEY, VALUE2) | true
+            V().has('card', KEY, VALUE1) | addV('other').property(KEY, VALUE1) | true
+            V().has('card', KEY, between(VALUE1, VALUE5)) | addV('card').property(KEY, VALUE2) | false
+            V().has('card', KEY, VALUE0).has('frozen', true) | V('xVALUE').property('frozen', true) | false
+            V().has('card', KEY, VALUE0).has('frozen', true) | V('a').property('frozen', true) | true
+            V().has('card', KEY, VALUE0) | V('xVALUE').property(KEY, VALUE1) | false
+            V().has('card', KEY, VALUE0) | V('xVALUE').property('seen', true) | true
+            V().or(has('card', KEY, VALUE1), has('card', KEY, VALUE2)) | addV('card').property(KEY, VALUE2) | false
+            V().has('card', KEY, gte(VALUE0)).order().by(KEY, desc).limit(1) | addV('card').property(KEY, VALUE2) | false
+            V('xVALUE').property(KEY, VALUE1).V().has('card', KEY, VALUE1).has('frozen') | V('xVALUE').property('frozen', true) | false
+            mergeV([(T.label): 'card', KEY: VALUE1]) | addV('card').property(KEY, VALUE1) | false
+            V().hasLabel('newVALUE') | addV('newVALUE') | false
+            E().has('sent', KEY, VALUE1) | V('a').addE('sent').to(V('b')).property(KEY, VALUE1) | false
+            E().has('sent', KEY, VALUE1) | V('a').addE('sent').to(V('b')).property(KEY, VALUE2) | true
+            """)
+    void commitFailsIfAnotherWriteChangesTheResultOfASearch(String search, String write, boolean commits)
+            throws Exception {
+        try (WebSocketProbe probe = new WebSocketProbe(cluster.getEndpoint(0), "test")) {
+            for (String key : KEYS) {
+                for (String source : SOURCES) {
+                    String value = String.valueOf(NEXT_VALUE.getAndAdd(20) / 10 + 1);
+                    UnaryOperator<String> fill =
+                            steps -> steps.replace("KEY", key).replace("VALUE", value);
+                    String session = UUID.randomUUID().toString();
+                    submitScript(1, fill.apply("g.addV('card').property(T.id, 'xVALUE').property(KEY, VALUE0)"))
+                            .join();
+
+                    assertThat(probe.submit(session, "g.tx().begin(); " + source + fill.apply(search) + ".count()"))
+                            .isEqualTo(WebSocketProbe.OK);
+                    assertThat(probe.submit(session, "g.addV('decision')")).isEqualTo(WebSocketProbe.OK);
+                    submitScript(1, "g." + fill.apply(write)).join();
+
+                    assertThat(probe.submit(session, "g.tx().commit()"))
+                            .as("%s%s", source, fill.apply(search))
+                            .startsWith(commits ? WebSocketProbe.OK : "RETRYABLE: ");
+                }
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"serializable", "snapshot"})
+    void secondOfTwoUpsertsWithOneSearchAndDifferentCreationsFails(String isolation) {
+        int card = NEXT_VALUE.getAndIncrement();
+        Iterator<String> statuses = List.of("open", "escalated").iterator();
+        assertSecondCommitFails(inside -> inside.with("isolation", isolation)
+                .inject(0)
+                .not(__.V().has("case", "card", card).has("status", P.within("open", "escalated")))
+                .addV("case")
+                .property("card", card)
+                .property("status", statuses.next())
+                .iterate());
+
+        g.addV("card").property("indexed", card).property("deleted", true).iterate();
+        assertSecondCommitFails(inside -> {
+            assertThat(inside.with("isolation", isolation)
+                            .V()
+                            .has("card", "indexed", card)
+                            .hasNot("deleted")
+                            .toList())
+                    .isEmpty();
+            inside.addV("card").property("indexed", card).iterate();
+        });
+    }
+
+    @Test
+    void batchesOfUpsertsOfDifferentValuesDoNotConflict() {
         runTwoTransactions(inside -> {
-                    inside.addV("counted").iterate();
-                    assertThat(inside.V().hasLabel("counted").count().next()).isOne();
-                    inside.addV("counted").iterate();
+                    GraphTraversal<?, ?> batch = inside.inject(0);
+                    for (int count = 0; count < 100; count++) {
+                        batch.mergeV(Map.of(T.label, "card", "batch", 1, "indexed", NEXT_VALUE.getAndIncrement()));
+                    }
+                    batch.iterate();
                 })
                 .forEach(Transaction::commit);
 
-        assertThat(g.V().hasLabel("counted").count().next()).isEqualTo(4);
+        assertThat(g.V().has("card", "batch", 1).count().next()).isEqualTo(200);
     }
 
-    /** Races {@code steps} twice; {@code withSideEffect()} selects the fallback. */
+    /** Races {@code steps} on both paths and under both isolations. */
     private static void assertOneElementAfterRace(String steps, String searchSteps) {
-        for (String source : List.of("g.", "g.withSideEffect('unused', 0).")) {
+        for (String source : SOURCES.stream()
+                .flatMap(path -> Stream.of(path, path + "with('isolation', 'snapshot')."))
+                .toList()) {
             String value = String.valueOf(NEXT_VALUE.getAndIncrement());
             String script = source + steps.replace("VALUE", value);
 

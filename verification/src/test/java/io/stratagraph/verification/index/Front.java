@@ -11,6 +11,7 @@ import io.stratagraph.front.admin.schema.SchemaStore;
 import io.stratagraph.front.expiry.ExpiryNotices;
 import io.stratagraph.front.expiry.ExpiryOptions;
 import io.stratagraph.front.expiry.ExpirySweeper;
+import io.stratagraph.front.transaction.AbortedException;
 import io.stratagraph.front.transaction.GraphReader;
 import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.front.transaction.TransactionManager;
@@ -210,6 +211,14 @@ public final class Front {
     /** Starts a transaction as {@code g.tx()} does. */
     public GraphTransaction beginTransaction() {
         return run(() -> transactions.begin(GraphTransaction.Mode.INTERACTIVE, getDeadlineNanos()));
+    }
+
+    /** Returns false if the commit is aborted. */
+    public boolean tryCommit(GraphTransaction transaction) {
+        return run(() -> transactions.commit(transaction).thenApply(_ -> true).exceptionally(error -> {
+            assertThat(Futures.unwrap(error)).isInstanceOf(AbortedException.class);
+            return false;
+        }));
     }
 
     /** Returns the ids of the vertices whose value equals {@code value}. */

@@ -1,6 +1,8 @@
 package io.stratagraph.verification.index;
 
 import io.stratagraph.index.IndexNode;
+import io.stratagraph.model.FeatureVersion;
+import io.stratagraph.model.VersionRange;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeInfo;
@@ -40,6 +42,9 @@ public final class IndexCluster {
     private final Map<String, NodeRuntime> runtimes = new LinkedHashMap<>();
     private int frontCount;
 
+    /** What the processes that start from now on support. */
+    VersionRange featureVersions;
+
     /** Messages that were taken off the network. */
     record HeldMessages(List<SimulatedMessage> messages, Cancellable interception) {
         void release() {
@@ -53,6 +58,11 @@ public final class IndexCluster {
     }
 
     IndexCluster(long seed, ClusterShape shape) {
+        this(seed, shape, FeatureVersion.SUPPORTED);
+    }
+
+    IndexCluster(long seed, ClusterShape shape, VersionRange featureVersions) {
+        this.featureVersions = featureVersions;
         this.simulation = new Simulation(seed);
         this.shape = shape;
         for (int i = 1; i <= shape.storageNodeCount(); i++) {
@@ -149,6 +159,7 @@ public final class IndexCluster {
                 new NodeInfo(node.getName(), role, node.getAddress(), node.getAddress(), ""),
                 metadataVoters,
                 shape,
-                16 << 20);
+                16 << 20,
+                featureVersions);
     }
 }

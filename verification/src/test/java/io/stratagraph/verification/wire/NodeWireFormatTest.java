@@ -9,6 +9,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.query.AdjacencyPage;
+import io.stratagraph.model.query.SearchCondition;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.runtime.RpcMethod;
@@ -29,8 +30,13 @@ class NodeWireFormatTest {
     private static final int LAST_RELEASED_WIRE_VERSION = 3;
 
     /** The types that messages carry inside byte arrays. */
-    private static final List<Class<?>> EMBEDDED_TYPES =
-            List.of(ReadOperation.class, ReadResult.class, AdjacencyPage.class, Mutation.class, ReadCondition.class);
+    private static final List<Class<?>> EMBEDDED_TYPES = List.of(
+            ReadOperation.class,
+            ReadResult.class,
+            AdjacencyPage.class,
+            Mutation.class,
+            ReadCondition.class,
+            SearchCondition.class);
 
     @Test
     void messagesMatchTheirWireVersion() throws Exception {

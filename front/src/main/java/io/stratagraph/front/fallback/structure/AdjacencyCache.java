@@ -171,12 +171,14 @@ final class AdjacencyCache {
 
     private Object getResult(StoredVertex vertex, AdjacencyQuery query, AdjacencyRequest request) {
         ElementId id = vertex.getId();
-        if (!bridge.isReadOnly()) {
-            query.forEachReadCondition(id, bridge::registerRead);
-        }
         QueryResults results = resultsByQuery.get(query);
-        Object result = results == null ? null : results.byVertex.get(id);
-        return result != null ? result : loadWithCohort(vertex, query, request);
+        Object cached = results == null ? null : results.byVertex.get(id);
+        Object result = cached != null ? cached : loadWithCohort(vertex, query, request);
+        if (!bridge.isReadOnly()) {
+            boolean isEmpty = result instanceof CachedPage<?> firstPage ? firstPage.isEmpty() : result.equals(0L);
+            bridge.enqueue(transaction -> transaction.registerListRead(id, query, isEmpty));
+        }
+        return result;
     }
 
     /** Reads all directions of {@code request} together: separate cohorts would double in number with each hop. */

@@ -59,6 +59,10 @@ final class CachedPage<T> {
         return new CachedPage<>(graph, page, addMembers, _ -> false, new Cohort());
     }
 
+    boolean isEmpty() {
+        return page.items().isEmpty();
+    }
+
     <R> Iterator<R> iterate(ItemMapper<T, R> mapper) {
         return iterate(mapper, _ -> {});
     }

@@ -2,6 +2,7 @@ package io.stratagraph.storage.partition.leader;
 
 import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.SlotRange;
+import io.stratagraph.model.query.SearchCondition;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.index.IntentBatch;
@@ -11,6 +12,7 @@ import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.storage.partition.lock.LockTable;
 import io.stratagraph.storage.partition.lock.PendingTransaction;
+import io.stratagraph.storage.partition.lock.SearchLocks;
 import io.stratagraph.storage.partition.lock.WaitList;
 import io.stratagraph.storage.partition.state.Command;
 import io.stratagraph.storage.partition.state.IntentLog;
@@ -39,6 +41,7 @@ public final class LeaderTerm {
     final CommandBatcher batcher;
     final LeaderClock clock;
     final LockTable locks;
+    final SearchLocks searchLocks;
     final WriteQuota quota;
 
     private final WaitList unblockedRequests = new WaitList();
@@ -56,6 +59,7 @@ public final class LeaderTerm {
         this.group = group;
         this.pollListener = pollListener;
         this.locks = new LockTable(state);
+        this.searchLocks = new SearchLocks(locks, state);
         this.quota = new WriteQuota(context, state);
         this.batcher = new CommandBatcher(context, group, this::getApplyBytes);
         this.clock = new LeaderClock(context, batcher, state.getLeaseTimestamp());
@@ -89,6 +93,10 @@ public final class LeaderTerm {
     /** Returns the schema version that a prepare meets if it is proposed now. */
     long getProposedSchemaVersion() {
         return proposedSchemaVersion;
+    }
+
+    FeatureVersion getProposedFeatureVersion() {
+        return proposedFeatureVersion;
     }
 
     /** Logs the feature version, the slot range and then the schema of {@code map}, each if it is newer. */
@@ -131,13 +139,15 @@ public final class LeaderTerm {
                         : null);
     }
 
-    void lock(PendingTransaction transaction) {
+    void lock(PendingTransaction transaction, List<SearchCondition> searches) {
         locks.add(transaction);
+        searchLocks.add(transaction, searches);
         schedulePoll();
     }
 
     void unlock(PendingTransaction transaction) {
         locks.remove(transaction);
+        searchLocks.remove(transaction);
         quota.releaseReservation(transaction.prepared.getId());
         transaction.waiters.moveTo(unblockedRequests);
     }

@@ -2,6 +2,7 @@ package io.stratagraph.storage.partition.leader;
 
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.model.query.SearchCondition;
 import io.stratagraph.protocol.transaction.AbortReason;
 import io.stratagraph.protocol.transaction.PrepareRecord;
 import io.stratagraph.runtime.Futures;
@@ -34,11 +35,19 @@ final class PrepareLoader implements AutoCloseable {
     }
 
     /** A decoded {@link PrepareRecord}. */
-    record Contents(List<ReadCondition> conditions, List<Mutation> mutations, List<Footprint> footprints) {
+    record Contents(
+            List<ReadCondition> conditions,
+            List<SearchCondition> searches,
+            List<Mutation> mutations,
+            List<Footprint> footprints) {
         static Contents decodeRecord(PrepareRecord record) {
-            List<ReadCondition> conditions = record.decodeConditions();
+            PrepareRecord.Conditions conditions = record.decodeConditions();
             List<Mutation> mutations = record.decodeMutations();
-            return new Contents(conditions, mutations, Footprint.createAll(conditions, mutations));
+            return new Contents(
+                    conditions.reads(),
+                    conditions.searches(),
+                    mutations,
+                    Footprint.createAll(conditions.reads(), mutations));
         }
     }
 

@@ -1,6 +1,7 @@
 package io.stratagraph.storage.partition.leader;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.SlotRange;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.ClaimKey;
@@ -39,6 +40,9 @@ public final class PrepareService {
     private static final int LARGE_TRANSACTION_BYTES = 8 << 10;
 
     private static final int MAX_OPEN_VOTE_COUNT = 16_384;
+
+    private static final Aborted SEARCH_LOCK_CONFLICT = new Aborted(
+            AbortReason.CONFLICT, "Another transaction is committing after a search for what this one writes", null);
 
     /** A request that arrives before its command is applied. Copies of the request share it. */
     private static final class Vote {
@@ -183,6 +187,9 @@ public final class PrepareService {
         /** Set before the first run. */
         private PrepareLoader.@Nullable Contents loadedContents;
 
+        /** Null if the transaction has no search. */
+        private @Nullable SearchCheck searchCheck;
+
         Admission(Vote vote, RpcPeer coordinator, PrepareRequest request) {
             this.vote = vote;
             this.coordinator = coordinator;
@@ -194,6 +201,9 @@ public final class PrepareService {
         @Override
         public void onLoaded(PrepareLoader.Contents contents) {
             loadedContents = contents;
+            if (!contents.searches().isEmpty()) {
+                searchCheck = new SearchCheck(term, contents.searches(), record.startTimestamp());
+            }
             run();
         }
 
@@ -218,7 +228,12 @@ public final class PrepareService {
             }
             long minCommitTimestamp =
                     term.clock.chooseMinCommitTimestamp(record.key().attemptTimestamp());
-            if (minCommitTimestamp == LeaderClock.UNAVAILABLE || record.schemaVersion() > schemaVersion) {
+            // A replica of an earlier release must never find a search in its log.
+            boolean lacksFeature =
+                    searchCheck != null && !term.getProposedFeatureVersion().includes(FeatureVersion.SEARCH_VALIDATION);
+            if (minCommitTimestamp == LeaderClock.UNAVAILABLE
+                    || record.schemaVersion() > schemaVersion
+                    || lacksFeature) {
                 waitForMetadata();
                 return;
             }
@@ -228,12 +243,26 @@ public final class PrepareService {
                 reject(record.key(), vote, AbortReason.WRONG_PARTITION, term.state.describeForeignSlots());
                 return;
             }
+            if (searchCheck != null
+                    && !searchCheck.tryPass(this, () -> reject(record.key(), vote, SearchCheck.CONFLICT))) {
+                return;
+            }
             Footprint conflict = term.locks.findConflict(footprints);
             if (conflict == null) {
                 conflict = term.locks.findSizeConflict(footprints, this::getFreeBytes);
             }
             if (conflict != null) {
-                waitOrReject(conflict);
+                waitOrReject(conflict.getOwner(), describeConflict(conflict));
+                return;
+            }
+            PendingTransaction writer = term.searchLocks.findWriter(contents.searches());
+            if (writer != null) {
+                waitOrReject(writer, SearchCheck.CONFLICT);
+                return;
+            }
+            PendingTransaction searcher = term.searchLocks.findSearcher(contents.mutations(), footprints);
+            if (searcher != null) {
+                waitOrReject(searcher, SEARCH_LOCK_CONFLICT);
                 return;
             }
             RowSizes sizes = Objects.requireNonNull(vote.loader).updateApplyCost(contents);
@@ -246,7 +275,9 @@ public final class PrepareService {
                 return;
             }
             PreparedTransaction prepared = new PreparedTransaction(record, minCommitTimestamp, contents.mutations());
-            term.lock(new PendingTransaction(prepared, footprints, term.getNanos(), coordinator, Phase.PROPOSED));
+            term.lock(
+                    new PendingTransaction(prepared, footprints, term.getNanos(), coordinator, Phase.PROPOSED),
+                    contents.searches());
             term.batcher.append(new Command.Prepare(prepared));
         }
 
@@ -277,8 +308,7 @@ public final class PrepareService {
         }
 
         /** Wait-die: a transaction that may hold locks elsewhere waits only where that cannot close a cycle. */
-        private void waitOrReject(Footprint conflict) {
-            PendingTransaction holder = conflict.getOwner();
+        private void waitOrReject(PendingTransaction holder, Aborted rejection) {
             PrepareRecord held = holder.prepared.getRecord();
             boolean isDeadlockFree = record.hasSingleParticipant()
                     || held.hasSingleParticipant()
@@ -288,14 +318,15 @@ public final class PrepareService {
                 term.waitForTransaction(holder, this);
                 return;
             }
-            ReadCondition contended = conflict.key instanceof ClaimKey claim
-                    ? new ReadCondition.Claim(claim)
-                    : new ReadCondition.VertexExistence((ElementId) conflict.key);
-            reject(
-                    record.key(),
-                    vote,
-                    new Aborted(AbortReason.CONFLICT, "Another transaction is committing the same keys", contended));
+            reject(record.key(), vote, rejection);
         }
+    }
+
+    private static Aborted describeConflict(Footprint conflict) {
+        ReadCondition contended = conflict.key instanceof ClaimKey claim
+                ? new ReadCondition.Claim(claim)
+                : new ReadCondition.VertexExistence((ElementId) conflict.key);
+        return new Aborted(AbortReason.CONFLICT, "Another transaction is committing the same keys", contended);
     }
 
     private static boolean isOlder(TransactionKey key, TransactionKey other) {

@@ -28,6 +28,9 @@ import java.util.concurrent.TimeUnit;
 public final class ResolveService {
     private static final long RECOVERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** Hundreds of participants may be asking the same few deciders. */
+    private static final long DELEGATED_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
     private final LeaderTerm term;
     private final TransactionRecovery recovery;
     private final Long2ObjectMap<CompletableFuture<TransactionStatus>> intentResponses =
@@ -43,9 +46,11 @@ public final class ResolveService {
         List<PreparedTransaction> adopted = new ArrayList<>(term.state.getPreparedTransactions());
         adopted.sort(Comparator.comparingLong(PreparedTransaction::getMinCommitTimestamp));
         for (PreparedTransaction prepared : adopted) {
-            List<Footprint> footprints =
-                    Footprint.createAll(prepared.getRecord().decodeConditions(), prepared.getMutations());
-            term.lock(new PendingTransaction(prepared, footprints, term.getNanos(), null, Phase.PREPARED));
+            PrepareRecord.Conditions conditions = prepared.getRecord().decodeConditions();
+            List<Footprint> footprints = Footprint.createAll(conditions.reads(), prepared.getMutations());
+            term.lock(
+                    new PendingTransaction(prepared, footprints, term.getNanos(), null, Phase.PREPARED),
+                    conditions.searches());
         }
         recoverAbandonedTransactions();
     }
@@ -126,9 +131,17 @@ public final class ResolveService {
                     }
                     if (decision.isPresent()) {
                         resolve(record.key().id(), decision.getAsLong());
+                    } else if (TransactionRecovery.delegatesDecision(record, term.state.getPartition())) {
+                        term.context.loop().schedule(DELEGATED_RETRY_DELAY_NANOS, () -> allowRecovery(pending));
                     } else {
-                        pending.phase = Phase.PREPARED;
+                        allowRecovery(pending);
                     }
                 });
+    }
+
+    private static void allowRecovery(PendingTransaction pending) {
+        if (pending.phase == Phase.RECOVERING) {
+            pending.phase = Phase.PREPARED;
+        }
     }
 }

@@ -139,6 +139,13 @@ public final class LockTable {
         return null;
     }
 
+    /** Returns whether {@code predicate}, which rejects the footprints that do not write {@code key}, accepts one on {@code vertex}. */
+    boolean hasPropertyWriter(ElementId vertex, String key, Predicate<Footprint> predicate) {
+        KeyLocks locks = locksByKey.get(vertex);
+        List<LockScope> scopes = List.of(new LockScope(true, LockScope.PROPERTIES, key));
+        return locks != null && locks.findNewest(scopes, Long.MAX_VALUE, predicate) != null;
+    }
+
     /** Returns false if no transaction writes a key whose hash code is {@code keyHash}. */
     public boolean mayHaveWriter(int keyHash) {
         return writerFilter.mayContainKey(keyHash);

@@ -15,6 +15,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 
 /**
  * The concurrent clients of one round. Each sends to its own front server, so that a paused server stalls only its
@@ -61,14 +63,7 @@ public final class Clients {
     /** Creates the round's vertices and gives every register its first value. */
     public void createVertices() throws InterruptedException, TimeoutException {
         long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
-        while (true) {
-            try {
-                connections.submit(0, requests.createVertices());
-                break;
-            } catch (ExecutionException | TimeoutException | RuntimeException e) {
-                waitForRetry(deadlineNanos, e.toString());
-            }
-        }
+        submitWithRetries(connections, requests::createVertices);
         for (int register = 0; register < Requests.REGISTER_COUNT; register++) {
             Operation write = recorder.execute(0, requests.createRegisterWrite(register));
             while (!write.isOk()) {
@@ -173,6 +168,18 @@ public final class Clients {
     /** Returns when the history has every request that was sent before this call. */
     public void waitForRunningRequests() throws InterruptedException {
         recorder.waitForRunningRequests();
+    }
+
+    static List<Object> submitWithRetries(FrontConnections connections, Supplier<Traversal<?, ?>> traversal)
+            throws InterruptedException, TimeoutException {
+        long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+        while (true) {
+            try {
+                return connections.submit(0, traversal.get());
+            } catch (ExecutionException | TimeoutException | RuntimeException e) {
+                waitForRetry(deadlineNanos, e.toString());
+            }
+        }
     }
 
     private List<Operation> readAllVertices(Recorder reader) throws InterruptedException, TimeoutException {

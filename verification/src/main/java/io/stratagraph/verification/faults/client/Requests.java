@@ -23,6 +23,7 @@ public final class Requests {
               - {label: fault_register, property: value, type: string}
               - {label: fault_owner, property: email, type: string, unique: true}
               - {label: fault_owner, property: hub, type: string}
+              - {label: fault_rival, property: side, type: string}
             """;
 
     static final int ITEM_SET_COUNT = 24;

@@ -5,13 +5,16 @@ import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.front.transaction.Isolation;
 import io.stratagraph.front.transaction.VertexSearch;
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.runtime.EventLoop;
 import java.util.Comparator;
 import java.util.List;
@@ -32,6 +35,7 @@ public final class RecordedTransaction {
     private final GraphTransaction transaction;
     private final Attempt attempt;
     private final int partitionCount;
+    private final boolean validatesSearches;
     private final EventLoop loop;
     private final Supplier<CompletableFuture<Void>> thinkTime;
 
@@ -39,13 +43,14 @@ public final class RecordedTransaction {
     public RecordedTransaction(
             GraphTransaction transaction,
             Attempt attempt,
-            int partitionCount,
+            ClusterMap map,
             EventLoop loop,
             Supplier<CompletableFuture<Void>> thinkTime) {
         this.loop = loop;
         this.transaction = transaction;
         this.attempt = attempt;
-        this.partitionCount = partitionCount;
+        this.partitionCount = map.getPartitionCount();
+        this.validatesSearches = map.featureVersion().includes(FeatureVersion.SEARCH_VALIDATION);
         this.thinkTime = thinkTime;
     }
 
@@ -212,6 +217,26 @@ public final class RecordedTransaction {
                 false);
     }
 
+    /** Scans all edges with {@code label} that pass {@code filter}. */
+    public CompletableFuture<List<EdgeRecord>> scanEdges(String label, PropertyFilter filter) {
+        return recordRead(reader -> reader.scanEdges(List.of(label), List.of(filter)))
+                .thenCompose(page -> page.collectItems(Integer.MAX_VALUE))
+                .thenApply(actual -> {
+                    Consumer<GraphModel> check = model -> Results.checkSelection(
+                            model.getEdges().stream()
+                                    .filter(edge -> edge.key().label().equals(label) && filter.test(edge))
+                                    .toList(),
+                            actual,
+                            Integer.MAX_VALUE,
+                            null);
+                    attempt.addStep(new Step(
+                            () -> "scanEdges %s %s -> %s".formatted(label, filter, actual),
+                            check,
+                            validatesSearches ? check : _ -> {}));
+                    return actual;
+                });
+    }
+
     /** Runs {@code script} on the executor. */
     public CompletableFuture<Void> runScript(Script script) {
         return thinkTime
@@ -226,7 +251,7 @@ public final class RecordedTransaction {
                         attempt.addStep(new Step(
                                 () -> script.text() + " -> " + actual,
                                 check,
-                                script.allowsPhantoms() ? _ -> {} : check));
+                                script.allowsPhantoms() && !validatesSearches ? _ -> {} : check));
                     }
                 }));
     }
@@ -280,7 +305,7 @@ public final class RecordedTransaction {
                         receipts -> receipts.stream().map(Attempt::parseReceipt).collect(Collectors.toSet()));
     }
 
-    /** Without {@code excludesPhantoms}, only the hits must still match at the commit. */
+    /** Without {@code excludesPhantoms} and before {@link FeatureVersion#SEARCH_VALIDATION}, only the hits must still match at the commit. */
     private CompletableFuture<List<VertexRecord>> recordSearch(
             VertexQuery query,
             Function<GraphReader, VertexSearch> planner,
@@ -302,7 +327,7 @@ public final class RecordedTransaction {
                     attempt.addStep(new Step(
                             () -> "search %s %s limit=%d -> %s".formatted(query, order, limit, actual),
                             checkExact,
-                            excludesPhantoms ? checkExact : checkHits));
+                            excludesPhantoms || validatesSearches ? checkExact : checkHits));
                     return actual;
                 });
     }

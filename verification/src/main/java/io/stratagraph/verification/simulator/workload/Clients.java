@@ -143,11 +143,7 @@ public final class Clients {
                 ? front.runtime().getLoop().delay(random.nextLong(1L << random.nextInt(18, MAX_THINK_TIME_BITS)))
                 : CompletableFuture.completedFuture(null);
         RecordedTransaction recorded = new RecordedTransaction(
-                transaction,
-                attempt,
-                front.view().getMap().getPartitionCount(),
-                front.runtime().getLoop(),
-                thinkTime);
+                transaction, attempt, front.view().getMap(), front.runtime().getLoop(), thinkTime);
         return operation
                 .body()
                 .apply(recorded)

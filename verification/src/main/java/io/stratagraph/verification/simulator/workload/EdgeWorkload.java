@@ -52,7 +52,7 @@ record EdgeWorkload(Accounts accounts) implements Workload {
                         .toList()));
     }
 
-    private Operation addEdge() {
+    Operation addEdge() {
         EdgeRecord edge = drawEdge();
         return Operation.blindWrite("addEdge", transaction -> transaction.addEdge(edge))
                 .withPrecondition(transaction -> canAdd(transaction, edge.key()))

@@ -21,6 +21,7 @@ public final class WorkloadMix {
                 new SearchWorkload(accounts),
                 new TermWorkload(accounts),
                 new UpsertWorkload(accounts),
+                new PhantomWorkload(accounts),
                 new EdgeWorkload(accounts),
                 new ScriptWorkload(accounts));
         while (generators.isEmpty()) {

@@ -1,0 +1,101 @@
+package io.stratagraph.front.transaction;
+
+import io.stratagraph.model.query.Operator;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.SearchCondition;
+import io.stratagraph.model.query.ValuePredicate;
+import io.stratagraph.protocol.transaction.PrepareRecord;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** Replaces search conditions by fewer and smaller ones that match at least the same elements. Every partition gets a copy of them. */
+final class SearchWidener {
+    /** A leader tests each pending write against each condition. */
+    static final int MAX_CONDITION_COUNT = 64;
+
+    private static final int MAX_TOTAL_BYTES = 4 << 20;
+    private static final int MIN_PARTITION_BYTES = 16 << 10;
+
+    private static final List<UnaryOperator<List<SearchCondition>>> STEPS = List.of(
+            SearchWidener::mergeEqualities,
+            searches -> mapDistinct(searches, SearchWidener::removeOperands),
+            searches -> mapDistinct(searches, search -> replaceFilters(search, Stream.of())),
+            searches -> mapDistinct(
+                    searches, search -> new SearchCondition(search.findsEdges(), List.of(), List.of(), null)));
+
+    private SearchWidener() {}
+
+    static List<SearchCondition> widenToFit(List<SearchCondition> searches, int partitionCount) {
+        int maxBytes = Math.max(MIN_PARTITION_BYTES, MAX_TOTAL_BYTES / partitionCount);
+        List<SearchCondition> widened = searches;
+        for (int index = 0; index < STEPS.size() && exceedsLimits(widened, maxBytes); index++) {
+            widened = STEPS.get(index).apply(widened);
+        }
+        return widened;
+    }
+
+    private static boolean exceedsLimits(List<SearchCondition> searches, int maxBytes) {
+        long byteCount = 0;
+        for (int index = 0; index < Math.min(searches.size(), MAX_CONDITION_COUNT) && byteCount <= maxBytes; index++) {
+            byteCount += PrepareRecord.SEARCHES_CODEC.toBytes(List.of(searches.get(index))).length;
+        }
+        return searches.size() > MAX_CONDITION_COUNT || byteCount > maxBytes;
+    }
+
+    /** Merges the searches that differ only in the operands of {@code eq} and {@code within}, as those of a batch of upserts do. */
+    private static List<SearchCondition> mergeEqualities(List<SearchCondition> searches) {
+        Map<SearchCondition, Map<String, Set<Object>>> operandsByShape = new LinkedHashMap<>();
+        for (SearchCondition search : searches) {
+            Map<String, Set<Object>> operandsByKey =
+                    operandsByShape.computeIfAbsent(replaceEqualities(search, _ -> List.of()), _ -> new HashMap<>());
+            for (PropertyFilter filter : search.filters()) {
+                Set<Object> operands = operandsByKey.computeIfAbsent(filter.key(), _ -> new LinkedHashSet<>());
+                filter.predicates().stream()
+                        .filter(UniqueLookups::testsEquality)
+                        .forEach(predicate -> operands.addAll(UniqueLookups.getOperands(predicate)));
+            }
+        }
+        return operandsByShape.entrySet().stream()
+                .map(shape -> replaceEqualities(
+                        shape.getKey(), key -> new ArrayList<>(shape.getValue().getOrDefault(key, Set.of()))))
+                .toList();
+    }
+
+    private static SearchCondition replaceEqualities(
+            SearchCondition search, Function<String, List<Object>> operandsOfKey) {
+        return replaceFilters(
+                search,
+                search.filters().stream()
+                        .map(filter -> new PropertyFilter(
+                                filter.key(),
+                                filter.predicates().stream()
+                                        .map(predicate -> UniqueLookups.testsEquality(predicate)
+                                                ? new ValuePredicate(Operator.WITHIN, operandsOfKey.apply(filter.key()))
+                                                : predicate)
+                                        .toList())));
+    }
+
+    private static SearchCondition removeOperands(SearchCondition search) {
+        return replaceFilters(
+                search,
+                search.filters().stream().map(filter -> PropertyFilter.of(filter.key(), Operator.EXISTS, true)));
+    }
+
+    private static SearchCondition replaceFilters(SearchCondition search, Stream<PropertyFilter> filters) {
+        return new SearchCondition(
+                search.findsEdges(), search.labels(), filters.distinct().toList(), null);
+    }
+
+    private static List<SearchCondition> mapDistinct(
+            List<SearchCondition> searches, UnaryOperator<SearchCondition> function) {
+        return searches.stream().map(function).distinct().toList();
+    }
+}

@@ -1,0 +1,54 @@
+package io.stratagraph.front.transaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.Operator;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.SearchCondition;
+import io.stratagraph.protocol.transaction.PrepareRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SearchWidenerTest {
+    private final Random random = new Random(1);
+
+    @ParameterizedTest
+    @CsvSource({"2, 2, 1", "2, 2, 10000", "2, 100, 1", "100, 100, 1"})
+    void resultFitsAndMatchesWhateverTheSearchesMatch(int labelCount, int keyCount, int valueLength) {
+        for (int round = 0; round < 20; round++) {
+            List<VertexRecord> vertices = new ArrayList<>();
+            List<SearchCondition> searches = new ArrayList<>();
+            for (int count = random.nextInt(1, 300); count > 0; count--) {
+                Map<String, List<PropertyValue>> properties = new TreeMap<>();
+                List<PropertyFilter> filters = new ArrayList<>();
+                for (int filterCount = random.nextInt(3); filterCount > 0; filterCount--) {
+                    String key = "key" + random.nextInt(keyCount);
+                    String value = random.nextInt(1000) + "x".repeat(valueLength);
+                    properties.computeIfAbsent(key, _ -> new ArrayList<>()).add(PropertyValue.of(value));
+                    filters.add(
+                            random.nextBoolean()
+                                    ? PropertyFilter.of(
+                                            key, random.nextInt(20) == 0 ? Operator.GTE : Operator.EQ, value)
+                                    : PropertyFilter.of(key, Operator.WITHIN, List.of(value, count)));
+                }
+                String label = "label" + random.nextInt(labelCount);
+                vertices.add(new VertexRecord(ElementId.of(count), label, properties));
+                searches.add(new SearchCondition(false, List.of(label), filters, null));
+            }
+
+            List<SearchCondition> widened = SearchWidener.widenToFit(searches, 256);
+
+            assertThat(widened).hasSizeLessThanOrEqualTo(SearchWidener.MAX_CONDITION_COUNT);
+            assertThat(PrepareRecord.SEARCHES_CODEC.toBytes(widened)).hasSizeLessThanOrEqualTo(16 << 10);
+            assertThat(vertices).allMatch(vertex -> widened.stream().anyMatch(search -> search.matches(vertex)));
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package io.stratagraph.storage.graph;
+
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.query.SearchCondition;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads a partition's {@link ChangeLog} in slices, for an element that has come to match a search since a timestamp.
+ *
+ * <p>A vertex is tested whole after each change that may complete a match. Commits apply out of order, so that includes a change
+ * at or below the timestamp that was applied after a later one.
+ */
+public final class SearchValidation {
+    private static final int MAX_SLICE_CHUNK_COUNT = 4;
+
+    private final SearchMatcher matcher;
+    private final VersionedStore store;
+    private final KeyLayout layout;
+    private final NameDictionary names;
+    private final EdgeFormat edgeFormat;
+    private final List<SearchCondition> searches;
+    private final boolean findsEdges;
+    private final long startTimestamp;
+
+    /** The {@linkplain KeyLayout#getHeader headers} of the rows that got a part of a match above {@link #startTimestamp}. */
+    private final LongSet changedHeaders = new LongOpenHashSet();
+
+    /** The changes below this address are tested. */
+    private long address;
+
+    SearchValidation(
+            SearchMatcher matcher,
+            VersionedStore store,
+            KeyLayout layout,
+            NameDictionary names,
+            List<SearchCondition> searches,
+            long startTimestamp) {
+        this.matcher = matcher;
+        this.store = store;
+        this.layout = layout;
+        this.names = names;
+        this.edgeFormat = new EdgeFormat(layout, names);
+        this.searches = searches;
+        this.findsEdges = searches.stream().anyMatch(SearchCondition::findsEdges);
+        this.startTimestamp = startTimestamp;
+        this.address = store.findHistoryStart(startTimestamp);
+    }
+
+    /** Returns whether {@link #testNextSlice} has been given every applied change. */
+    public boolean isCurrent() {
+        return address == store.getEndAddress();
+    }
+
+    /** Returns whether the next changes add a match, or history cannot tell. The result may be complete at once. */
+    public CompletableFuture<Boolean> testNextSlice() {
+        if (!store.isRetained(address)) {
+            return CompletableFuture.completedFuture(true);
+        }
+        List<Change> changes = new ArrayList<>();
+        for (int count = 0; count < MAX_SLICE_CHUNK_COUNT && !isCurrent(); count++) {
+            address = store.readChunk(address, changes);
+        }
+        Set<byte[]> longRowKeys = new TreeSet<>(Arrays::compareUnsigned);
+        for (Change change : changes) {
+            if (!change.isDeletion() && addsMatch(change, longRowKeys)) {
+                return CompletableFuture.completedFuture(true);
+            }
+        }
+        return matcher.testNewestRows(longRowKeys, searches);
+    }
+
+    /** The log lacks the value of a {@linkplain UnwrittenRows long row}, so its key is added to {@code longRowKeys} instead. */
+    private boolean addsMatch(Change change, Set<byte[]> longRowKeys) {
+        int space = change.getSpaceOrdinal(layout);
+        if (space == KeySpace.OUT_EDGE.ordinal() && findsEdges && change.getTimestamp() > startTimestamp) {
+            EdgeRecord edge = edgeFormat.decode(change.copyKey(), Objects.requireNonNull(change.copyAfter()));
+            return searches.stream().anyMatch(search -> search.matches(edge));
+        }
+        if (space != KeySpace.VERTEX.ordinal() || !mayCompleteMatch(change)) {
+            return false;
+        }
+        Slice row = Slice.of(Objects.requireNonNull(change.copyAfter()));
+        if (row.isEmpty()) {
+            longRowKeys.add(change.copyKey());
+        }
+        return SearchMatcher.mayMatchRow(row, names, searches);
+    }
+
+    private boolean mayCompleteMatch(Change change) {
+        long header = change.getKeyHeader(layout);
+        if (change.getTimestamp() <= startTimestamp && !changedHeaders.contains(header)) {
+            return false;
+        }
+        byte[] delta = change.copyDelta();
+        if (delta == null) {
+            return true;
+        }
+        for (VertexRow fields = VertexRow.openFields(delta); fields.nextField(); ) {
+            String key = fields.readName(names);
+            for (SearchCondition search : searches) {
+                if (search.testsKey(key) && search.mayGainMatch(key, fields.decodeValues())) {
+                    changedHeaders.add(header);
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,55 @@
+package io.stratagraph.storage.partition.leader;
+
+import io.stratagraph.model.query.SearchCondition;
+import io.stratagraph.protocol.transaction.AbortReason;
+import io.stratagraph.protocol.transaction.TransactionStatus.Aborted;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.work.WorkClass;
+import io.stratagraph.storage.graph.SearchValidation;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Validates the searches of one prepare against applied commits, in as many tasks as that takes. */
+final class SearchCheck {
+    static final Aborted CONFLICT = new Aborted(
+            AbortReason.CONFLICT,
+            "Another transaction may have added a result to a search of this one. If that recurs, narrow the search, "
+                    + "look up by id or by a unique index, or use isolation=snapshot",
+            null);
+
+    /** Ends a validation that does not catch up with the commits. */
+    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final LeaderTerm term;
+    private final SearchValidation validation;
+    private final long deadlineNanos;
+    private CompletableFuture<Boolean> lastSlice = CompletableFuture.completedFuture(false);
+
+    SearchCheck(LeaderTerm term, List<SearchCondition> searches, long startTimestamp) {
+        this.term = term;
+        this.validation = term.state.getGraph().getSearchMatcher().startValidation(searches, startTimestamp);
+        this.deadlineNanos = term.getNanos() + TIMEOUT_NANOS;
+    }
+
+    /** Returns true if no applied commit adds a match. Otherwise runs {@code rejection} now, or {@code retry} in a later task. */
+    boolean tryPass(Runnable retry, Runnable rejection) {
+        if (!hasFailed() && !validation.isCurrent()) {
+            lastSlice = term.getNanos() - deadlineNanos < 0
+                    ? Futures.callSafely(validation::testNextSlice)
+                    : CompletableFuture.completedFuture(true);
+        }
+        if (hasFailed()) {
+            rejection.run();
+        } else if (lastSlice.isDone() && validation.isCurrent()) {
+            return true;
+        } else {
+            lastSlice.whenComplete((_, _) -> term.context.loop().execute(WorkClass.COMMIT, retry));
+        }
+        return false;
+    }
+
+    private boolean hasFailed() {
+        return lastSlice.isCompletedExceptionally() || lastSlice.getNow(false);
+    }
+}

@@ -1,0 +1,102 @@
+package io.stratagraph.storage.partition.lock;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.query.SearchCondition;
+import io.stratagraph.storage.partition.state.PartitionState;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The search conditions of a leader's pending transactions. A condition conflicts with a write that may add a match.
+ *
+ * <p>Blind writes of one vertex commit in any order, and each may supply a part of a match. A property write is therefore tested
+ * together with the stored row and all other pending writes: each tested key may take its values from any of them.
+ */
+public final class SearchLocks {
+    private final Map<PendingTransaction, List<SearchCondition>> searchesByHolder = new LinkedHashMap<>();
+    private final LockTable locks;
+    private final PartitionState state;
+
+    public SearchLocks(LockTable locks, PartitionState state) {
+        this.locks = locks;
+        this.state = state;
+    }
+
+    public void add(PendingTransaction holder, List<SearchCondition> searches) {
+        if (!searches.isEmpty()) {
+            searchesByHolder.put(holder, searches);
+        }
+    }
+
+    public void remove(PendingTransaction holder) {
+        if (!searchesByHolder.isEmpty()) {
+            searchesByHolder.remove(holder);
+        }
+    }
+
+    /** Returns a pending transaction that may add a match to one of {@code searches}, or null. */
+    public @Nullable PendingTransaction findWriter(List<SearchCondition> searches) {
+        for (SearchCondition search : searches) {
+            for (PendingTransaction pending : locks.getAll()) {
+                if (mayAddMatch(pending.prepared.getMutations(), pending.footprints, search)) {
+                    return pending;
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Returns a pending transaction with a search to which {@code mutations}, which have {@code footprints}, may add a match, or null. */
+    public @Nullable PendingTransaction findSearcher(List<Mutation> mutations, List<Footprint> footprints) {
+        for (Map.Entry<PendingTransaction, List<SearchCondition>> held : searchesByHolder.entrySet()) {
+            for (SearchCondition search : held.getValue()) {
+                if (mayAddMatch(mutations, footprints, search)) {
+                    return held.getKey();
+                }
+            }
+        }
+        return null;
+    }
+
+    private boolean mayAddMatch(List<Mutation> mutations, List<Footprint> footprints, SearchCondition search) {
+        boolean setsProperty = false;
+        for (Mutation mutation : mutations) {
+            if ((mutation instanceof Mutation.CreateVertex create && search.matches(create.vertex()))
+                    || (mutation instanceof Mutation.AddEdge add
+                            && add.half() == Direction.OUT
+                            && search.matches(add.edge()))) {
+                return true;
+            }
+            setsProperty |= mutation instanceof Mutation.SetProperty;
+        }
+        return setsProperty && footprints.stream().anyMatch(footprint -> mayCompleteMatch(footprint, search));
+    }
+
+    private boolean mayCompleteMatch(Footprint footprint, SearchCondition search) {
+        if (footprint.getWrites().stream()
+                .noneMatch(write ->
+                        write instanceof Mutation.SetProperty set && search.mayGainMatch(set.key(), set.values()))) {
+            return false;
+        }
+        ElementId vertex = (ElementId) footprint.key;
+        return state.getGraph()
+                .getSearchMatcher()
+                .mayMatchVertex(
+                        vertex,
+                        search,
+                        (key, test) -> writesValue(footprint, key, test)
+                                || locks.hasPropertyWriter(vertex, key, other -> writesValue(other, key, test)));
+    }
+
+    private static boolean writesValue(Footprint footprint, String key, Predicate<Object> test) {
+        return footprint.getWrites().stream()
+                .anyMatch(write -> write instanceof Mutation.SetProperty set
+                        && set.key().equals(key)
+                        && SearchCondition.containsPassingValue(set.values(), test));
+    }
+}

@@ -1,0 +1,287 @@
+package io.stratagraph.storage.partition;
+
+import static io.stratagraph.storage.partition.StorageClient.KEY;
+import static io.stratagraph.storage.partition.StorageClient.LABEL;
+import static io.stratagraph.storage.partition.StorageClient.createVertex;
+import static io.stratagraph.storage.partition.StorageClient.setValue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.Operator;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.SearchCondition;
+import io.stratagraph.protocol.transaction.AbortReason;
+import io.stratagraph.protocol.transaction.PrepareRecord;
+import io.stratagraph.protocol.transaction.TransactionKey;
+import io.stratagraph.protocol.transaction.TransactionMethods;
+import io.stratagraph.protocol.transaction.TransactionMethods.ResolveRequest;
+import io.stratagraph.protocol.transaction.TransactionStatus;
+import io.stratagraph.protocol.transaction.TransactionStatus.Aborted;
+import io.stratagraph.protocol.transaction.TransactionStatus.Committed;
+import io.stratagraph.protocol.transaction.TransactionStatus.Prepared;
+import io.stratagraph.simulation.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Forces the orders in which a partition can meet a search and a write that adds a match to it. */
+class SearchIsolationTest {
+    private static final int[] ALL = {0, 1, 2};
+    private static final long MATCH = 7;
+    private static final PropertyFilter HAS_MATCH = PropertyFilter.of(KEY, Operator.EQ, MATCH);
+    private static final SearchCondition SEARCH = createSearch(HAS_MATCH);
+    private static final SearchCondition FLAGGED_SEARCH =
+            createSearch(HAS_MATCH, PropertyFilter.of("flagged", Operator.EQ, true));
+
+    private final StorageCluster cluster = new StorageCluster(1);
+    private final StorageClient client = cluster.addClient();
+    private final ElementId vertex = client.addVertex(0, 1);
+
+    @Test
+    void rejectsSearchAfterAnAppliedMatchOfEachKind() {
+        EdgeRecord edge =
+                new EdgeRecord(new EdgeKey(vertex, LABEL, vertex, ElementId.of(1), false), Map.of(KEY, MATCH));
+        for (Mutation write :
+                List.of(createMatch(), setValue(vertex, MATCH), new Mutation.AddEdge(Direction.OUT, edge))) {
+            TransactionKey key = client.createKey();
+            client.commit(write);
+
+            assertConflict(startSearch(
+                    0,
+                    key,
+                    new SearchCondition(write instanceof Mutation.AddEdge, List.of(LABEL), List.of(HAS_MATCH), null)));
+        }
+    }
+
+    @Test
+    void youngerSearchDiesAtAPreparedMatch() {
+        client.prepare(client.createKey(), ALL, createMatch());
+
+        assertConflict(startSearch(0, client.createKey(), SEARCH));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void olderSearchWaitsForTheOutcomeOfAPreparedMatch(boolean commits) {
+        TransactionKey searcher = client.createKey();
+        TransactionKey writer = client.createKey();
+        Prepared write = (Prepared) client.prepare(writer, ALL, createMatch());
+
+        CompletableFuture<TransactionStatus> search = startSearch(0, searcher, SEARCH);
+        assertWaits(search);
+        client.resolve(0, writer, commits ? write.minCommitTimestamp() : ResolveRequest.ABORTED);
+
+        assertThat(cluster.await(search)).isInstanceOf(commits ? Aborted.class : Prepared.class);
+    }
+
+    @Test
+    void rejectsSearchAtEveryMomentBetweenTheDecisionAndTheLastSliceOfALargeCommit() {
+        List<TransactionKey> searchers =
+                Stream.generate(client::createKey).limit(100).toList();
+        List<Mutation> writes = createOtherVertices(20_000);
+        writes.add(createMatch());
+        TransactionKey writer = client.createKey();
+        Prepared write = (Prepared) cluster.await(
+                client.startPrepare(0, writer, ALL, new PrepareRecord.Conditions(List.of(), List.of()), writes));
+        client.resolve(0, writer, write.minCommitTimestamp());
+
+        List<CompletableFuture<TransactionStatus>> searches = new ArrayList<>();
+        for (TransactionKey searcher : searchers) {
+            searches.add(startSearch(0, searcher, SEARCH));
+            cluster.simulation.runFor(Duration.ofNanos(200_000));
+        }
+
+        searches.forEach(this::assertConflict);
+    }
+
+    @Test
+    void preparedSearchKeepsMatchesOutUntilItsCommitAndBelowThem() {
+        TransactionKey older = client.createKey();
+        TransactionKey searcher = client.createKey();
+        assertPrepared(startSearch(0, searcher, SEARCH));
+
+        assertConflict(client.startPrepare(client.createKey(), ALL, List.of(), createMatch()));
+        CompletableFuture<TransactionStatus> olderWrite = client.startPrepare(older, ALL, List.of(), createMatch());
+        CompletableFuture<TransactionStatus> localWrite =
+                client.startPrepare(client.createKey(), new int[] {0}, List.of(), setValue(vertex, MATCH));
+        assertWaits(olderWrite);
+        assertWaits(localWrite);
+        long commitTimestamp = client.getTimestamp() + 1;
+        client.resolve(0, searcher, commitTimestamp);
+
+        assertThat(((Prepared) cluster.await(olderWrite)).minCommitTimestamp()).isGreaterThan(commitTimestamp);
+        assertThat(((Committed) cluster.await(localWrite)).commitTimestamp()).isGreaterThan(commitTimestamp);
+    }
+
+    @Test
+    void exactlyOneOfTwoSearchesThatArriveInOppositeOrdersIsPreparedEverywhere() {
+        TransactionKey older = client.createKey();
+        TransactionKey younger = client.createKey();
+        assertPrepared(startSearch(0, older, SEARCH, createMatch()));
+        assertPrepared(startSearch(1, younger, SEARCH, createVertex(cluster.allocateVertexId(1), MATCH)));
+
+        CompletableFuture<TransactionStatus> olderVote = startSearch(1, older, SEARCH);
+        assertConflict(startSearch(0, younger, SEARCH));
+        client.resolve(1, younger, ResolveRequest.ABORTED);
+
+        assertPrepared(olderVote);
+    }
+
+    @Test
+    void newLeaderLocksTheSearchOfAPrepareRecord() {
+        cluster.hold(TransactionMethods.FENCE, _ -> true);
+        assertPrepared(startSearch(0, client.createKey(), SEARCH));
+        cluster.changeLeader(0);
+
+        assertConflict(client.startPrepare(client.createKey(), ALL, List.of(), createMatch()));
+    }
+
+    @Test
+    void rejectsSearchWhoseMatchIsCompletedByALateCommitFromBeforeItsSnapshot() {
+        TransactionKey late = client.createKey();
+        Prepared lateWrite = (Prepared) client.prepare(late, ALL, setValue(vertex, MATCH));
+        TransactionKey searcher = client.createKey();
+        client.commit(setFlag(vertex));
+        client.resolve(0, late, lateWrite.minCommitTimestamp());
+
+        assertConflict(startSearch(0, searcher, FLAGGED_SEARCH));
+    }
+
+    @Test
+    void rejectsSearchWhoseMatchIsCreatedAndThenCompleted() {
+        TransactionKey searcher = client.createKey();
+        client.commit(setFlag(client.addVertex(0, MATCH)));
+
+        assertConflict(startSearch(0, searcher, FLAGGED_SEARCH));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void rejectsTheLastOfASearchAndTwoPendingHalvesOfAMatch(int searchIndex) {
+        List<Supplier<CompletableFuture<TransactionStatus>>> prepares = new ArrayList<>();
+        for (Mutation half : List.of(setValue(vertex, MATCH), setFlag(vertex))) {
+            prepares.add(() -> client.startPrepare(client.createKey(), ALL, List.of(), half));
+        }
+        prepares.add(searchIndex, () -> startSearch(0, client.createKey(), FLAGGED_SEARCH));
+
+        assertPrepared(prepares.get(0).get());
+        assertPrepared(prepares.get(1).get());
+        assertConflict(prepares.get(2).get());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2000, 7, true", "2000, 8, false", "50000, 7, true", "50000, 8, false"})
+    void testsALongRowThatWasWrittenBack(int length, long value, boolean conflicts) {
+        TransactionKey searcher = client.createKey();
+        client.commit(createLongVertex(value, length));
+        cluster.runForMillis(2_000);
+
+        assertThat(cluster.await(startSearch(0, searcher, SEARCH)))
+                .isInstanceOf(conflicts ? Aborted.class : Prepared.class);
+    }
+
+    @Test
+    void rejectsSearchWhoseMatchWasCollectedForItsSize() {
+        TransactionKey searcher = client.createKey();
+        client.commit(createMatch());
+        for (int count = 0; count < 12; count++) {
+            client.commit(new Mutation.SetProperty(vertex, "text", List.of(PropertyValue.of("x".repeat(500_000)))));
+        }
+
+        assertConflict(startSearch(0, searcher, SEARCH));
+    }
+
+    @Test
+    void rejectsSearchWhoseMatchPrecedesTheRestartOfTheLeader() {
+        TransactionKey searcher = client.createKey();
+        client.commit(createMatch());
+        cluster.runForMillis(1_500);
+        SimulatedNode node = cluster.getOtherNodes(cluster.getLeader(0)).getFirst();
+        cluster.flushStore(node);
+        node.kill();
+        cluster.start(node);
+        cluster.waitUntilReady();
+        cluster.moveLeader(0, node);
+
+        assertConflict(startSearch(0, searcher, SEARCH));
+    }
+
+    @Test
+    void acceptsSearchBesideWritesOfOtherValuesKeysLabelsAndHalfAMatch() {
+        ElementId card = cluster.allocateVertexId(0);
+        ElementId unflagged = client.addVertex(0, 1);
+        TransactionKey searcher = client.createKey();
+        client.commit(new Mutation.CreateVertex(new VertexRecord(card, "card", Map.of())));
+        client.commit(createOtherVertices(10_000).toArray(Mutation[]::new));
+        List<Mutation> writes = List.of(
+                setValue(vertex, 8), setFlag(vertex), setValue(card, MATCH), setFlag(card), setValue(unflagged, MATCH));
+        writes.forEach(client::commit);
+        Runnable prepareWrites = () ->
+                writes.forEach(write -> assertPrepared(client.startPrepare(client.createKey(), ALL, List.of(), write)));
+
+        prepareWrites.run();
+        assertPrepared(startSearch(0, searcher, FLAGGED_SEARCH));
+        prepareWrites.run();
+    }
+
+    private static SearchCondition createSearch(PropertyFilter... filters) {
+        return new SearchCondition(false, List.of(LABEL), List.of(filters), null);
+    }
+
+    private static Mutation setFlag(ElementId id) {
+        return new Mutation.SetProperty(id, "flagged", List.of(PropertyValue.of(true)));
+    }
+
+    private Mutation createMatch() {
+        return createVertex(cluster.allocateVertexId(0), MATCH);
+    }
+
+    private Mutation createLongVertex(long value, int length) {
+        return new Mutation.CreateVertex(new VertexRecord(
+                cluster.allocateVertexId(0),
+                LABEL,
+                Map.of(KEY, List.of(PropertyValue.of(value)), "text", List.of(PropertyValue.of("x".repeat(length))))));
+    }
+
+    private List<Mutation> createOtherVertices(int count) {
+        return Stream.generate(() -> createVertex(cluster.allocateVertexId(0), 1))
+                .limit(count)
+                .collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    private CompletableFuture<TransactionStatus> startSearch(
+            int partition, TransactionKey key, SearchCondition search, Mutation... writes) {
+        return client.startPrepare(
+                partition, key, ALL, new PrepareRecord.Conditions(List.of(), List.of(search)), List.of(writes));
+    }
+
+    private void assertWaits(CompletableFuture<TransactionStatus> vote) {
+        cluster.runForMillis(50);
+        assertThat(vote).isNotDone();
+    }
+
+    private void assertPrepared(CompletableFuture<TransactionStatus> vote) {
+        assertThat(cluster.await(vote)).isInstanceOf(Prepared.class);
+    }
+
+    private void assertConflict(CompletableFuture<TransactionStatus> vote) {
+        assertThat(cluster.await(vote))
+                .isInstanceOfSatisfying(
+                        Aborted.class, aborted -> assertThat(aborted.reason()).isEqualTo(AbortReason.CONFLICT));
+    }
+}
