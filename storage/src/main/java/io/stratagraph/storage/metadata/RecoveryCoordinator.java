@@ -158,7 +158,8 @@ final class RecoveryCoordinator {
     }
 
     private CompletableFuture<Void> repairIfDamaged(long epoch, long timestamp, List<Report> reports) {
-        List<Integer> damagedPartitions = RecoveryRules.findDamagedPartitions(reports);
+        List<Integer> damagedPartitions =
+                RecoveryRules.findDamagedPartitions(mapSupplier.get().schema(), reports);
         if (damagedPartitions.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }

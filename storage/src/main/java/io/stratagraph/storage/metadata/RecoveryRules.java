@@ -109,16 +109,31 @@ final class RecoveryRules {
                 Stream.concat(partition.retiring().stream(), omitted.stream()).toList());
     }
 
-    /** Returns the partitions that were declared to need a repair, or that lack a commit which another one has. */
-    static List<Integer> findDamagedPartitions(List<Report> reports) {
-        Comparator<Integer> ageOrder = createAgeOrder(reports);
+    /** Returns the partitions that were declared to need a repair, lack a commit which another one has, or lack claims of {@code schema}. */
+    static List<Integer> findDamagedPartitions(Schema schema, List<Report> reports) {
         return IntStream.range(0, reports.size())
                 .filter(partition -> reports.get(partition).needsRepair()
-                        || IntStream.range(0, reports.size())
-                                .anyMatch(other -> reports.get(partition).getCommitDigest(other)
-                                                != reports.get(other).getCommitDigest(partition)
-                                        && ageOrder.compare(partition, other) <= 0))
+                        || lacksUniqueIndex(reports.get(partition).schema(), schema)
+                        || IntStream.range(0, reports.size()).anyMatch(other -> lacksCommit(reports, partition, other)))
                 .boxed()
+                .toList();
+    }
+
+    private static boolean lacksCommit(List<Report> reports, int partition, int other) {
+        return reports.get(partition).getCommitDigest(other)
+                        != reports.get(other).getCommitDigest(partition)
+                && createAgeOrder(reports).compare(partition, other) <= 0;
+    }
+
+    /** A partition logs that a unique index is ready after the claims of its build, and no digest shows the loss of those that involved no other partition. */
+    private static boolean lacksUniqueIndex(Schema logged, Schema current) {
+        return !listBuiltUniqueIndexIds(logged).containsAll(listBuiltUniqueIndexIds(current));
+    }
+
+    private static List<Integer> listBuiltUniqueIndexIds(Schema schema) {
+        return schema.indexes().stream()
+                .filter(index -> index.unique() && !index.isBuilding())
+                .map(IndexDefinition::id)
                 .toList();
     }
 
