@@ -83,7 +83,8 @@ public final class RecoveryMethods {
      *
      * @param needsRepair whether the operator accepted data loss or a repair began, and no repair has finished since
      * @param highestTimestamp at least every timestamp that the partition has stored, leased or served
-     * @param commitDigests by partition id, a digest of the commits in which both partitions took part
+     * @param commitDigests by partition id, a digest of the commits in which both partitions took part. During a repair, the
+     *     {@code highestCommitTimestamp} from before it follows
      */
     public record Report(
             long epoch,
@@ -96,6 +97,11 @@ public final class RecoveryMethods {
             List<String> voters,
             long[] commitDigests)
             implements StepResponse {
+        /** Returns the highest commit timestamp, apart from those of an unfinished repair. */
+        public long getTimestampBeforeRepair(int partitionCount) {
+            return commitDigests.length > partitionCount ? commitDigests[partitionCount] : highestCommitTimestamp;
+        }
+
         public long getCommitDigest(int partition) {
             return partition < commitDigests.length ? commitDigests[partition] : 0;
         }

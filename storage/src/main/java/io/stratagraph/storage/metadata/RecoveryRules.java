@@ -139,7 +139,7 @@ final class RecoveryRules {
 
     /** A partition loses the end of its log, so of two that disagree, the one with the later commit is the intact one. */
     static Comparator<Integer> createAgeOrder(List<Report> reports) {
-        return Comparator.comparingLong(partition -> reports.get(partition).highestCommitTimestamp());
+        return Comparator.comparingLong(partition -> reports.get(partition).getTimestampBeforeRepair(reports.size()));
     }
 
     /** Returns {@code map} with the newest schema that it or any partition has. */

@@ -48,7 +48,8 @@ public final class EpochState {
 
     /**
      * By partition id: the epoch in which counting began plus the ids of all commits since then in which that partition
-     * took part. Empty in the first epoch, whose log entries replicas may have applied in release 0.1.0.
+     * took part. Empty in the first epoch, whose log entries replicas may have applied in release 0.1.0. Until a repair
+     * has finished, one more element holds the highest commit timestamp from before its first attempt.
      */
     private long[] commitDigests;
 
@@ -125,11 +126,12 @@ public final class EpochState {
     }
 
     /** Applies a step that {@link #acceptsStep} accepts. */
-    void applyStep(Step step, long intentLogEnd, int nextIndexId) {
+    void applyStep(Step step, long intentLogEnd, int nextIndexId, long highestCommitTimestamp) {
         if (step.status() == Status.SUSPENDED) {
             endEpoch(intentLogEnd, nextIndexId);
         } else if (step.status() == Status.REPAIRING) {
             needsRepair = true;
+            keepAge(step.partitionCount(), highestCommitTimestamp);
         } else if (status == Status.REPAIRING || commitDigests.length == 0) {
             needsRepair = false;
             commitDigests = new long[step.partitionCount()];
@@ -137,6 +139,14 @@ public final class EpochState {
         }
         epoch = step.epoch();
         status = step.status();
+    }
+
+    /** The repair's own commits raise the highest commit timestamp, by which a later attempt tells the intact partition. */
+    private void keepAge(int partitionCount, long highestCommitTimestamp) {
+        if (commitDigests.length <= partitionCount) {
+            commitDigests = Arrays.copyOf(commitDigests, partitionCount + 1);
+            commitDigests[partitionCount] = highestCommitTimestamp;
+        }
     }
 
     private void endEpoch(long intentLogEnd, int nextIndexId) {

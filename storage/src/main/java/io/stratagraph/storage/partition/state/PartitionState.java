@@ -176,7 +176,7 @@ public final class PartitionState implements AutoCloseable {
         if (!epochState.acceptsStep(step)) {
             return;
         }
-        epochState.applyStep(step, intentLog.getEnd(), schema.nextIndexId());
+        epochState.applyStep(step, intentLog.getEnd(), schema.nextIndexId(), highestCommitTimestamp);
         if (step.status() == RecoveryMethods.Status.REPAIRING) {
             // The record of an earlier attempt may be lost, so its coordinator must not be told that it aborted.
             lowWatermark = Math.max(lowWatermark, step.timestamp());
