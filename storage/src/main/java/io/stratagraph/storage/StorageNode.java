@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -259,8 +260,7 @@ public final class StorageNode implements AutoCloseable {
                 isReady,
                 replicas,
                 0,
-                parts.stream()
-                        .flatMap(part -> part.problems().stream())
+                Stream.concat(metadata.findProblem().stream(), parts.stream().flatMap(part -> part.problems().stream()))
                         .distinct()
                         .toList(),
                 parts.stream().mapToLong(NodeStatus::syncMillis).max().orElse(0),

@@ -224,8 +224,17 @@ public final class GraphAudit {
                                     && refusal.getCode().isTransient()
                             ? runtime.getLoop()
                                     .delay(RETRY_DELAY_NANOS)
-                                    .thenCompose(_ -> runBatch(violations, attemptNumber + 1))
+                                    .thenCompose(_ -> runInHalves(violations, attemptNumber + 1))
                             : CompletableFuture.failedFuture(error));
+        }
+
+        /** Only storage knows the size of the elements that a repair rewrites, so every retry has a smaller batch. */
+        private CompletableFuture<Void> runInHalves(List<V> violations, int attemptNumber) {
+            int middle = violations.size() / 2;
+            return middle == 0
+                    ? runBatch(violations, attemptNumber)
+                    : runBatch(violations.subList(0, middle), attemptNumber)
+                            .thenCompose(_ -> runBatch(violations.subList(middle, violations.size()), attemptNumber));
         }
     }
 }

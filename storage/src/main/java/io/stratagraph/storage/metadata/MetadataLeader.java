@@ -148,8 +148,8 @@ final class MetadataLeader {
                 && request.mapEpoch() != map.recovery().epoch();
     }
 
-    void requestRecovery(int partition) {
-        recovery.requestRecovery(partition);
+    RecoveryCoordinator getRecovery() {
+        return recovery;
     }
 
     CompletableFuture<Long> handleHeartbeat(Heartbeat heartbeat) {

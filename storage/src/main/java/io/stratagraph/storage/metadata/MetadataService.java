@@ -20,6 +20,7 @@ import io.stratagraph.runtime.WriteBatch;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -111,6 +112,13 @@ public final class MetadataService implements AutoCloseable {
         return replica == null || replica.getGroup().hasRejoined();
     }
 
+    /** Returns a sentence for the operator if this node leads a recovery that keeps failing. */
+    public Optional<String> findProblem() {
+        return Optional.ofNullable(replica)
+                .map(MetadataReplica::getLeader)
+                .flatMap(leader -> leader.getRecovery().findProblem());
+    }
+
     @Override
     public void close() {
         offerTimer.cancel();
@@ -131,7 +139,7 @@ public final class MetadataService implements AutoCloseable {
         rpc.registerOneWay(RecoveryMethods.OFFER_STORED_MAP, (_, map) -> storedMap.acceptOffer(map));
         rpc.registerOneWay(
                 RecoveryMethods.REQUEST_RECOVERY,
-                (peer, partition) -> requireLeader().requestRecovery(partition));
+                (peer, partition) -> requireLeader().getRecovery().requestRecovery(partition));
         rpc.register(MetadataProtocol.GET_TIMESTAMP, (peer, request) -> handleTimestampRequest(request));
         rpc.register(
                 MetadataProtocol.HEARTBEAT, (peer, heartbeat) -> requireLeader().handleHeartbeat(heartbeat));

@@ -14,6 +14,7 @@ import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -46,12 +47,19 @@ final class RecoveryCoordinator {
     private static final long POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** From this many failures in a row, the status names the last one and attempts are further apart. */
+    private static final int PERSISTENT_FAILURE_COUNT = 5;
+
+    private static final long PERSISTENT_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final NodeRuntime runtime;
     private final EventLoop loop;
     private final ClusterView view;
     private final Supplier<ClusterMap> mapSupplier;
     private final Function<UnaryOperator<ClusterMap>, CompletableFuture<ClusterMap>> mapUpdater;
     private final CompletableFuture<Void> firstAdoption = new CompletableFuture<>();
+    private int failureCount;
+    private String lastFailure = "";
     private boolean isRunning;
     private boolean isClosed;
 
@@ -106,7 +114,16 @@ final class RecoveryCoordinator {
         firstAdoption.complete(null);
     }
 
+    /** Returns a sentence for the operator if the recovery keeps failing. */
+    Optional<String> findProblem() {
+        return failureCount < PERSISTENT_FAILURE_COUNT
+                ? Optional.empty()
+                : Optional.of("The recovery after a restart has failed %d times, last with: %s"
+                        .formatted(failureCount, lastFailure));
+    }
+
     private void runAttempt() {
+        long startNanos = loop.getNanos();
         adoptStoredMaps()
                 .thenCompose(_ -> getTimestamp())
                 .thenCompose(_ -> callAllPartitions(
@@ -116,11 +133,14 @@ final class RecoveryCoordinator {
                 .whenComplete((_, error) -> {
                     if (error == null || isClosed) {
                         isRunning = false;
+                        failureCount = 0;
                     } else {
-                        LOG.warn(
-                                "The recovery starts again after: {}",
-                                Futures.unwrap(error).toString());
-                        loop.schedule(RETRY_DELAY_NANOS, this::runAttempt);
+                        lastFailure = Futures.unwrap(error).toString();
+                        LOG.warn("The recovery starts again after: {}", lastFailure);
+                        boolean isPersistent = ++failureCount >= PERSISTENT_FAILURE_COUNT
+                                && loop.getNanos() - startNanos < PERSISTENT_RETRY_DELAY_NANOS;
+                        loop.schedule(
+                                isPersistent ? PERSISTENT_RETRY_DELAY_NANOS : RETRY_DELAY_NANOS, this::runAttempt);
                     }
                 });
     }
