@@ -3,6 +3,8 @@ package io.stratagraph.storage.partition;
 import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.backup.PinnedSnapshot;
+import io.stratagraph.protocol.cluster.RecoveryMethods;
 import io.stratagraph.protocol.index.PostingScanRequest;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
@@ -11,6 +13,7 @@ import io.stratagraph.storage.graph.GraphStore;
 import io.stratagraph.storage.partition.state.PartitionState;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,8 +30,15 @@ import org.jspecify.annotations.Nullable;
  * guaranteed share: at most one thread.
  */
 final class SnapshotScans {
-    private static final int MAX_SCAN_COUNT = 256;
+    /** Per partition, because one job pins every partition of a loop. */
+    private static final int MAX_SCAN_COUNT = 64;
+
+    /** Per scan. */
     private static final int MAX_QUEUED_PAGE_COUNT = 256;
+
+    /** A scan that is unused for this long gives way to a new one if its partition is at the limit. */
+    private static final Duration MIN_EVICTION_IDLE_TIME = PinnedSnapshot.RENEWAL_PERIOD.multipliedBy(2);
+
     private static final Duration DEFAULT_IDLE_TIMEOUT =
             Duration.ofSeconds(PostingScanRequest.SNAPSHOT_TIMEOUT_SECONDS);
 
@@ -81,14 +91,32 @@ final class SnapshotScans {
     }
 
     Scan open(long scanId, PartitionState state, Duration idleTimeout, Function<GraphStore, GraphSnapshot> pinGraph) {
-        return scans.computeIfAbsent(new ScanKey(scanId, state.getPartition()), _ -> {
-            if (scans.size() >= MAX_SCAN_COUNT) {
-                throw StratagraphException.retryable("The node has maxOpenScans=" + MAX_SCAN_COUNT);
+        Scan scan = find(scanId, state.getPartition());
+        if (scan == null) {
+            // Only the repair has snapshots then, and the cluster serves nothing until it ends.
+            if (state.getEpochState().getStatus() != RecoveryMethods.Status.REPAIRING) {
+                enforceScanLimit(state.getPartition());
             }
-            Scan scan = new Scan(state, pinGraph.apply(state.getGraph()), idleTimeout);
+            scan = new Scan(state, pinGraph.apply(state.getGraph()), idleTimeout);
             scan.lastUsedNanos = loop.getNanos();
-            return scan;
-        });
+            scans.put(new ScanKey(scanId, state.getPartition()), scan);
+        }
+        return scan;
+    }
+
+    private void enforceScanLimit(int partition) {
+        List<Map.Entry<ScanKey, Scan>> entries = scans.entrySet().stream()
+                .filter(entry -> entry.getKey().partition == partition)
+                .sorted(Comparator.comparingLong(entry -> entry.getValue().lastUsedNanos))
+                .toList();
+        if (entries.size() < MAX_SCAN_COUNT) {
+            return;
+        }
+        if (loop.getNanos() - entries.getFirst().getValue().lastUsedNanos < MIN_EVICTION_IDLE_TIME.toNanos()) {
+            throw StratagraphException.retryable(
+                    "Partition=%d has maxOpenScans=%d".formatted(partition, MAX_SCAN_COUNT));
+        }
+        close(entries.getFirst().getKey());
     }
 
     /** Restarts the idle timeout of a scan, if it is open. */
@@ -101,8 +129,8 @@ final class SnapshotScans {
 
     /** Queues {@code pageReader}, which reads from the snapshot of {@code scan} on another thread. */
     <T> CompletableFuture<T> readPage(Scan scan, Callable<T> pageReader) {
-        if (pages.size() >= MAX_QUEUED_PAGE_COUNT) {
-            throw StratagraphException.retryable("The node has maxQueuedScanPages=" + MAX_QUEUED_PAGE_COUNT);
+        if (scan.queuedPageCount >= MAX_QUEUED_PAGE_COUNT) {
+            throw StratagraphException.retryable("The scan has maxQueuedScanPages=" + MAX_QUEUED_PAGE_COUNT);
         }
         scan.lastUsedNanos = loop.getNanos();
         scan.queuedPageCount++;
