@@ -106,8 +106,11 @@ public final class RecoveryClient {
         String scope = partitions.equals(List.of(ClusterMap.METADATA_PARTITION))
                 ? " Data partitions on these nodes may be affected too."
                 : "";
-        return "%s%s%nContinuing with the remaining replicas can lose acknowledged writes. Start these nodes with their own data directories if those still exist. Otherwise repeat the command with --accept-data-loss."
-                .formatted(joinLines(losses, Outage::describeProblem), scope);
+        return "%s%s%nContinuing with the remaining replicas can lose acknowledged writes. %s Otherwise repeat the command with --accept-data-loss."
+                .formatted(
+                        joinLines(losses, Outage::describeProblem),
+                        scope,
+                        losses.getFirst().describeLosslessRemedy());
     }
 
     private static List<Outage> filterOutages(Progress progress, Cause... causes) {

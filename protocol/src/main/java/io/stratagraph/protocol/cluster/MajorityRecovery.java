@@ -1,5 +1,6 @@
 package io.stratagraph.protocol.cluster;
 
+import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.protocol.cluster.WaiverProtocol.Inventory;
 import io.stratagraph.protocol.cluster.WaiverProtocol.Replica;
 import io.stratagraph.protocol.cluster.WaiverProtocol.Waiver;
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the partitions that do not serve, and resumes them as far as the operator allows. It asks the storage nodes
@@ -64,13 +66,15 @@ public final class MajorityRecovery {
     /** Changes nothing, and never fails. */
     public CompletableFuture<Progress> findOutages() {
         Round round = new Round(new Request(List.of(), List.of(), 0));
-        return round.collectInventories().thenApply(_ -> round.assessPartitions(false));
+        return round.collectInventories().thenCompose(_ -> round.reviewLoss(round.assessPartitions(false), false));
     }
 
     /** Sends the waivers that {@code request} allows. Never fails. */
     public CompletableFuture<Progress> poll(Request request) {
         Round round = new Round(request);
-        return round.collectInventories().thenApply(_ -> round.assessPartitions(true));
+        return round.collectInventories()
+                .thenCompose(_ -> round.reviewLoss(
+                        round.assessPartitions(true), request.lostNodes().isEmpty()));
     }
 
     private final class Round {
@@ -84,6 +88,8 @@ public final class MajorityRecovery {
 
         /** Whether {@code map} is that of a serving metadata leader. Until then, data partitions are only reported. */
         private boolean isMapCurrent;
+
+        private @Nullable String metadataLeaderName;
 
         /** Whether a storage node has a stored map. They are asked only while the metadata partition does not serve. */
         private boolean hasStoredMap;
@@ -129,6 +135,33 @@ public final class MajorityRecovery {
             return new Progress(partitionsByOutage.entrySet().stream()
                     .map(entry -> entry.getKey().withPartitions(entry.getValue()))
                     .toList());
+        }
+
+        /**
+         * Once every partition has a leader, only the comparison of their commits can show that a majority has old disks.
+         *
+         * @param waitsForCheck whether a comparison that has not ended counts as an outage
+         */
+        CompletableFuture<Progress> reviewLoss(Progress progress, boolean waitsForCheck) {
+            if (!progress.outages().isEmpty()
+                    || metadataLeaderName == null
+                    || !map.featureVersion().includes(FeatureVersion.SEARCH_VALIDATION)
+                    || !(waitsForCheck || map.recovery().phase() == Recovery.Phase.CHECKING)) {
+                return CompletableFuture.completedFuture(progress);
+            }
+            return sendRequest(
+                            metadataLeaderName,
+                            RecoveryMethods.REVIEW_LOSS,
+                            new RecoveryMethods.PartitionIds(request.acceptedPartitions()))
+                    .thenApply(lost ->
+                            lost.ids().isEmpty() ? progress : createProgress(lost.ids(), Outage.Cause.MAJORITY_LOST))
+                    .exceptionally(_ -> waitsForCheck
+                            ? createProgress(List.of(ClusterMap.METADATA_PARTITION), Outage.Cause.RESUMING)
+                            : progress);
+        }
+
+        private static Progress createProgress(List<Integer> partitions, Outage.Cause cause) {
+            return new Progress(List.of(new Outage(partitions, cause, List.of(), List.of())));
         }
 
         /** The lost entries may have moved the metadata partition to any node, where it may even have resumed already. */
@@ -255,6 +288,7 @@ public final class MajorityRecovery {
                     .map(leader -> callNode(leader.nodeName(), MetadataProtocol.GET_STATUS, status -> {
                         map = status.map();
                         isMapCurrent = true;
+                        metadataLeaderName = leader.nodeName();
                     }))
                     .orElseGet(this::fetchStoredMaps);
         }
@@ -275,11 +309,14 @@ public final class MajorityRecovery {
         /** A node that fails to respond is unreachable, which is a finding and no error. */
         @SuppressWarnings("NullAway") // null is the only value of Void.
         private <R> CompletableFuture<Void> callNode(String name, RpcMethod<Void, R> method, Consumer<R> handler) {
+            return sendRequest(name, method, null).thenAccept(handler).exceptionally(_ -> null);
+        }
+
+        private <Q, R> CompletableFuture<R> sendRequest(String name, RpcMethod<Q, R> method, Q body) {
             NodeAddress relay = relays.get(name);
-            CompletableFuture<R> call = relay == null
-                    ? rpc.call(getAddress(name), method, null, CALL_TIMEOUT_NANOS)
-                    : Forwarding.call(rpc, relay, name, method, null, CALL_TIMEOUT_NANOS);
-            return call.thenAccept(handler).exceptionally(_ -> null);
+            return relay == null
+                    ? rpc.call(getAddress(name), method, body, CALL_TIMEOUT_NANOS)
+                    : Forwarding.call(rpc, relay, name, method, body, CALL_TIMEOUT_NANOS);
         }
 
         private NodeAddress getAddress(String name) {

@@ -43,7 +43,10 @@ public record Outage(List<Integer> partitions, Cause cause, List<String> unreach
             facts.add("empty or incomplete replicas on nodes=" + emptyNodes);
         }
         String problem = switch (cause) {
-            case MAJORITY_LOST -> "A majority of the replicas is lost in";
+            case MAJORITY_LOST ->
+                concernsOldDisks()
+                        ? "Acknowledged writes may be missing because of old disks in"
+                        : "A majority of the replicas is lost in";
             case MAP_MISSING -> "There is no cluster map in";
             default -> "There is no leader in";
         };
@@ -64,13 +67,25 @@ public record Outage(List<Integer> partitions, Cause cause, List<String> unreach
                 "Start the unreachable nodes. If they are gone for good, `node decommission %s --accept-data-loss` continues without them, which can lose acknowledged writes."
                         .formatted(names);
             case MAJORITY_LOST ->
-                "Restart the nodes with their own data directories if those still exist. Otherwise `cluster recover --accept-data-loss` continues with what is left, which can lose acknowledged writes.";
+                describeLosslessRemedy()
+                        + " Otherwise `cluster recover --accept-data-loss` continues with what is left, which can lose acknowledged writes.";
             case LAST_REPLICA_UNREACHABLE ->
                 "One of the unreachable nodes holds the last replica: start it. If its data is gone, restore a backup into a new cluster, or start it with an empty data directory and run `cluster recover`.";
             case UNRECOVERABLE ->
                 "Restart the nodes with their own data directories, or restore a backup into a new cluster.";
         };
         return describeProblem() + " " + advice;
+    }
+
+    /** Returns how a lost majority comes back without a loss. One replica that has resumed from an old disk would overwrite newer ones. */
+    public String describeLosslessRemedy() {
+        return concernsOldDisks()
+                ? "If newer data directories exist, stop all nodes of these partitions, and start each with its newer directory or an empty one."
+                : "Restart the nodes with their own data directories if those still exist.";
+    }
+
+    private boolean concernsOldDisks() {
+        return unreachableNodes.isEmpty() && emptyNodes.isEmpty();
     }
 
     Outage withPartitions(List<Integer> newPartitions) {

@@ -55,7 +55,7 @@ public record Recovery(long epoch, Phase phase, long baseEpoch, long baseMapVers
         return switch (phase) {
             case SERVING -> "The cluster serves requests.";
             case LOCATING, CHECKING ->
-                "A majority of a partition's replicas has restarted. Requests resume once every partition has a leader and has been checked for lost writes.";
+                "A majority of a partition's replicas has restarted. Requests resume once every partition has a leader and has been checked for lost writes; `cluster status` says if that needs you.";
             case REPAIRING ->
                 "A partition has lost writes. Requests resume by themselves once unique claims and edge halves are reconciled.";
         };

@@ -38,7 +38,18 @@ public final class RecoveryMethods {
     public static final RpcMethod<String, Void> EXPEL_NODE =
             RpcMethod.of(33, "recovery.expelNode", String.class, Void.class).withWorkClass(WorkClass.COMMIT);
 
+    /**
+     * Returns the partitions whose lost commits wait for the operator's consent, and gives it if the request has all of them. The
+     * metadata leader responds once it has compared the partitions. From feature version 3.
+     */
+    public static final RpcMethod<PartitionIds, PartitionIds> REVIEW_LOSS = RpcMethod.of(
+                    34, "recovery.reviewLoss", PartitionIds.class, PartitionIds.class)
+            .withWorkClass(WorkClass.COMMIT);
+
     private RecoveryMethods() {}
+
+    /** The request and the response of {@link #REVIEW_LOSS}. */
+    public record PartitionIds(List<Integer> ids) {}
 
     /** The nodes that hold the metadata partition, according to its leader. */
     public record MetadataReplicas(List<NodeInfo> nodes) {}

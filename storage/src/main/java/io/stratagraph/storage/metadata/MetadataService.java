@@ -140,6 +140,12 @@ public final class MetadataService implements AutoCloseable {
         rpc.registerOneWay(
                 RecoveryMethods.REQUEST_RECOVERY,
                 (peer, partition) -> requireLeader().getRecovery().requestRecovery(partition));
+        rpc.register(
+                RecoveryMethods.REVIEW_LOSS,
+                (_, accepted) -> requireLeader()
+                        .getRecovery()
+                        .reviewLoss(accepted.ids())
+                        .thenApply(RecoveryMethods.PartitionIds::new));
         rpc.register(MetadataProtocol.GET_TIMESTAMP, (peer, request) -> handleTimestampRequest(request));
         rpc.register(
                 MetadataProtocol.HEARTBEAT, (peer, heartbeat) -> requireLeader().handleHeartbeat(heartbeat));

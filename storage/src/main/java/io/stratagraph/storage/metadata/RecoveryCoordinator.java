@@ -1,5 +1,6 @@
 package io.stratagraph.storage.metadata;
 
+import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.audit.GraphAudit;
 import io.stratagraph.protocol.cluster.ClusterMap;
@@ -35,7 +36,7 @@ import org.slf4j.LoggerFactory;
  *   <li>Once every partition has a leader, it puts the new epoch into the map, which stops new transactions.
  *   <li>Every partition logs the epoch, refuses the requests of earlier ones, and resolves its transactions.
  *   <li>Timestamps continue above all that the partitions report, and the map gets their newest schema.
- *   <li>If a partition has lost commits, a {@link GraphAudit} reconciles claims and edge halves.
+ *   <li>If a partition has lost commits, the operator must accept that. A {@link GraphAudit} reconciles claims and edge halves.
  *   <li>The partitions resume, and then the map lets transactions start.
  * </ol>
  */
@@ -58,6 +59,7 @@ final class RecoveryCoordinator {
     private final Supplier<ClusterMap> mapSupplier;
     private final Function<UnaryOperator<ClusterMap>, CompletableFuture<ClusterMap>> mapUpdater;
     private final CompletableFuture<Void> firstAdoption = new CompletableFuture<>();
+    private final LossConsent lossConsent = new LossConsent();
     private int failureCount;
     private String lastFailure = "";
     private boolean isRunning;
@@ -99,12 +101,20 @@ final class RecoveryCoordinator {
         if (!isRunning) {
             LOG.info("Partition={} has restarted and waits for a new recovery epoch", partition);
         }
+        lossConsent.cancelWait("Partition=%d has restarted".formatted(partition));
         startRecovery();
+    }
+
+    /** See {@link RecoveryMethods#REVIEW_LOSS}. A partition may have restarted without having said so yet. */
+    CompletableFuture<List<Integer>> reviewLoss(List<Integer> acceptedPartitions) {
+        startRecovery();
+        return lossConsent.reviewLoss(acceptedPartitions);
     }
 
     private void startRecovery() {
         if (!isRunning && mapSupplier.get().isPlaced()) {
             isRunning = true;
+            lossConsent.beginCheck();
             runAttempt();
         }
     }
@@ -130,6 +140,7 @@ final class RecoveryCoordinator {
                         partition -> callPartition(partition, null, loop.getNanos() + PROBE_TIMEOUT_NANOS)))
                 .thenCompose(
                         reports -> isServing(reports) ? CompletableFuture.completedFuture(null) : runEpoch(reports))
+                .thenRun(lossConsent::endCheck)
                 .whenComplete((_, error) -> {
                     if (error == null || isClosed) {
                         isRunning = false;
@@ -167,6 +178,7 @@ final class RecoveryCoordinator {
                 .thenCompose(_ -> mapUpdater.apply(map -> RecoveryRules.placeVoters(map, probes)))
                 .thenCompose(_ -> setPhase(epoch, Recovery.Phase.CHECKING))
                 .thenCompose(_ -> advancePartitions(epoch, Status.SUSPENDED, 0))
+                .thenCompose(reports -> waitForConsent(reports).thenApply(_ -> reports))
                 .thenCompose(reports -> mapUpdater
                         .apply(map -> RecoveryRules.adoptNewestSchema(map, reports))
                         .thenCompose(_ -> view.advancePast(reports.stream()
@@ -175,6 +187,16 @@ final class RecoveryCoordinator {
                         .thenCompose(timestamp -> repairIfDamaged(epoch, timestamp, reports)))
                 .thenCompose(_ -> advancePartitions(epoch, Status.SERVING, 0))
                 .thenCompose(_ -> setPhase(epoch, Recovery.Phase.SERVING));
+    }
+
+    /** Before feature version 3, a front server may run a release that cannot pass on the consent. */
+    private CompletableFuture<Void> waitForConsent(List<Report> reports) {
+        List<Integer> partitions = RecoveryRules.findUnacceptedLosses(reports);
+        if (partitions.isEmpty() || !mapSupplier.get().featureVersion().includes(FeatureVersion.SEARCH_VALIDATION)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        LOG.warn("Partitions={} have lost commits, and wait for `cluster recover --accept-data-loss`", partitions);
+        return lossConsent.waitForConsent(partitions);
     }
 
     private CompletableFuture<Void> repairIfDamaged(long epoch, long timestamp, List<Report> reports) {
@@ -188,6 +210,7 @@ final class RecoveryCoordinator {
                 .apply(RecoveryRules::dropBuildingUniqueIndexes)
                 .thenCompose(_ -> setPhase(epoch, Recovery.Phase.REPAIRING))
                 .thenCompose(_ -> advancePartitions(epoch, Status.REPAIRING, timestamp))
+                .thenRun(lossConsent::endCheck)
                 .thenCompose(_ -> GraphAudit.recoverGraph(
                         runtime, view, this::getTimestamp, RecoveryRules.createAgeOrder(reports)))
                 .thenAccept(report ->

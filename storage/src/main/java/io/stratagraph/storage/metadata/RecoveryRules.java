@@ -119,6 +119,21 @@ final class RecoveryRules {
                 .toList();
     }
 
+    /**
+     * Returns the partitions that lack a commit although the operator has accepted no loss. Digests also differ without a loss
+     * while only some partitions have begun to count, or have finished a repair.
+     */
+    static List<Integer> findUnacceptedLosses(List<Report> reports) {
+        List<Integer> comparable = IntStream.range(0, reports.size())
+                .filter(partition -> !reports.get(partition).needsRepair()
+                        && reports.get(partition).commitDigests().length > 0)
+                .boxed()
+                .toList();
+        return comparable.stream()
+                .filter(partition -> comparable.stream().anyMatch(other -> lacksCommit(reports, partition, other)))
+                .toList();
+    }
+
     private static boolean lacksCommit(List<Report> reports, int partition, int other) {
         return reports.get(partition).getCommitDigest(other)
                         != reports.get(other).getCommitDigest(partition)

@@ -80,6 +80,8 @@ final class MajorityLossPhase {
         CompletableFuture<?> recovery = operator.acceptDataLoss(loss::getLostNodes, loss::followAdvice);
         CompletableFuture<Baseline> baseline = operator.callWithRetries(front -> readBaseline(front, lostEpoch));
         clients.holdAttemptsAfter(lostEpoch, baseline.thenAccept(graph -> commits.ignoreEpochsBefore(graph.epoch())));
+        CompletableFuture<Void> recovered = new CompletableFuture<>();
+        operator.keepAcceptingDataLoss(loss::getLostNodes, recovered::isDone);
         FaultInjector faults = new FaultInjector(cluster, false, log);
         faults.scheduleFaults(random.nextInt(MAX_RECOVERY_FAULT_COUNT + 1), RECOVERY_FAULT_PERIOD);
         sendRequestsFor(RECOVERY_FAULT_PERIOD);
@@ -87,6 +89,7 @@ final class MajorityLossPhase {
 
         waitUntilDone("the operator's recovery", recovery);
         waitUntilDone("the first read after the loss", baseline);
+        recovered.complete(null);
         cluster.waitUntilEmpty("these requests have not ended", RECOVERY_TIMEOUT, clients::getRunningRequests);
         cluster.waitUntilEmpty("these nodes are not removed", RECOVERY_TIMEOUT, faults::getLeavingNodes);
         cluster.waitUntilReady(RECOVERY_TIMEOUT);

@@ -137,6 +137,7 @@ final class MajorityLoss implements Scenario {
                     cluster.restoreDisk(name);
                 }
                 cluster.launchNodes(majority);
+                acceptDataLoss(List.of("cluster", "recover"));
             }
             case DECOMMISSION -> {
                 String directoryOption = "--directory=" + cluster.getLauncher().getDirectory();

@@ -10,6 +10,7 @@ import io.stratagraph.simulation.Simulation;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -43,16 +44,30 @@ public final class OperatorClient {
 
     /** Runs {@code node decommission} for {@code lostNodes} and {@code cluster recover}, both with {@code --accept-data-loss}. */
     public CompletableFuture<?> acceptDataLoss(Supplier<List<String>> lostNodes, Consumer<Outage> outageListener) {
+        return callWithRetries(front -> pollWithConsent(front, lostNodes.get(), outageListener))
+                .thenCompose(_ -> Futures.collectAll(lostNodes.get().stream()
+                        .map(nodeName -> decommissionNode(nodeName, lostNodes))
+                        .toList()));
+    }
+
+    /** Repeats {@code cluster recover --accept-data-loss} until {@code isDone}, since a later fault can make the cluster ask again. */
+    public void keepAcceptingDataLoss(Supplier<List<String>> lostNodes, BooleanSupplier isDone) {
+        callWithRetries(front -> isDone.getAsBoolean()
+                ? CompletableFuture.completedFuture(null)
+                : pollWithConsent(front, lostNodes.get(), _ -> {}).thenRun(() -> {
+                    throw StratagraphException.retryable("No partition waits for consent");
+                }));
+    }
+
+    private CompletableFuture<Void> pollWithConsent(
+            FrontProcess front, List<String> lostNodes, Consumer<Outage> outageListener) {
         List<Integer> partitions = IntStream.range(
                         ClusterMap.METADATA_PARTITION,
                         cluster.getLayout().shape().partitionCount())
                 .boxed()
                 .toList();
-        return callWithRetries(front -> pollRecovery(front, lostNodes.get(), partitions, outageListener)
-                        .thenCompose(_ -> pollRecovery(front, List.of(), partitions, outageListener)))
-                .thenCompose(_ -> Futures.collectAll(lostNodes.get().stream()
-                        .map(nodeName -> decommissionNode(nodeName, lostNodes))
-                        .toList()));
+        return pollRecovery(front, lostNodes, partitions, outageListener)
+                .thenCompose(_ -> pollRecovery(front, List.of(), partitions, outageListener));
     }
 
     /** Runs {@code node decommission} until the node is removed. No election waits for the {@code leavingNodes}. */
