@@ -61,6 +61,9 @@ public interface RaftGroup {
      */
     boolean hasRejoined();
 
+    /** Declares that the group is meant to have one voter, which may then resume after a reboot although data loss was once accepted. */
+    void allowSoleVoter();
+
     /** Returns the random id that distinguishes this replica from those of other processes of the node. */
     long getIncarnation();
 

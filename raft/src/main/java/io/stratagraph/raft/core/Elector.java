@@ -209,11 +209,7 @@ final class Elector {
     }
 
     private VoteResponse createResponse(boolean isPreVote, boolean isGranted) {
-        return new VoteResponse(
-                isPreVote,
-                isGranted,
-                replica.getActivationIndex(),
-                log.getHardState().isIntact());
+        return new VoteResponse(isPreVote, isGranted, replica.getActivationIndex(), replica.countsAsIntact());
     }
 
     private boolean hasLeader() {
@@ -292,11 +288,7 @@ final class Elector {
                 replica.sendInTerm(voter, current.getTerm(), current.getRequiredIncarnation(voter), request);
             }
         }
-        current.recordGrant(
-                replica.getName(),
-                replica.getIncarnation(),
-                replica.isActive(),
-                log.getHardState().isIntact());
+        current.recordGrant(replica.getName(), replica.getIncarnation(), replica.isActive(), replica.countsAsIntact());
         countGrants(current);
     }
 

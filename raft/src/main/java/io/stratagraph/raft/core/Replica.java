@@ -73,6 +73,7 @@ public final class Replica {
 
     private boolean isInstallingSnapshot;
     private boolean isDiscardingState;
+    private boolean isSoleVoterAllowed;
 
     public Replica(
             int groupId,
@@ -191,6 +192,10 @@ public final class Replica {
     public void close() {
         follower = null;
         stepDown("its replica is closed");
+    }
+
+    public void allowSoleVoter() {
+        isSoleVoterAllowed = true;
     }
 
     public void stopCampaigning() {
@@ -380,7 +385,17 @@ public final class Replica {
         long lastTerm = log.getLastPosition().term();
         boolean isIntact = log.getHardState().isIntact();
         boolean hasHistory = lastTerm > 0 && (isIntact || Terms.getEpoch(lastTerm) < epoch);
-        return new ReplicaCondition(epoch, lastTerm, isIntact, hasState(), hasState() && hasHistory);
+        return new ReplicaCondition(epoch, lastTerm, countsAsIntact(), hasState(), hasState() && hasHistory);
+    }
+
+    /**
+     * Returns whether an election may rely on this log. Accepted data loss can leave one voter, and a copy of its disk names no
+     * later voter that could deny its election. So only a restart record or the operator lets it resume.
+     */
+    boolean countsAsIntact() {
+        boolean isSoleSurvivor =
+                Terms.getEpoch(getTerm()) > 0 && configuration.voters().size() == 1;
+        return log.getHardState().isIntact() && (isActive() || isSoleVoterAllowed || !isSoleSurvivor);
     }
 
     boolean isInstallingSnapshot() {

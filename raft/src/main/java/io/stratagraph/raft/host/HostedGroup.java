@@ -145,6 +145,11 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
     }
 
     @Override
+    public void allowSoleVoter() {
+        replica.allowSoleVoter();
+    }
+
+    @Override
     public long getIncarnation() {
         return replica.getIncarnation();
     }

@@ -56,6 +56,10 @@ final class MetadataReplica implements StateMachine {
         this.snapshots = KeyValueSnapshots.open(runtime.getLoop(), store, keyPrefix);
         loadState();
         this.group = host.openGroup(ClusterMap.METADATA_PARTITION, initialVoters, this);
+        ClusterMap map = storedMap.getMap();
+        if ((map.isPlaced() ? map.replicaCount() : view.getConfig().shape().replicaCount()) == 1) {
+            group.allowSoleVoter();
+        }
     }
 
     RaftGroup getGroup() {

@@ -74,6 +74,9 @@ final class PartitionReplica implements StateMachine {
         this.snapshots = KeyValueSnapshots.open(context.loop(), context.store(), keys.getPrefix());
         load();
         this.group = host.openGroup(partition, initialVoters, this);
+        if (context.view().getMap().replicaCount() == 1) {
+            group.allowSoleVoter();
+        }
     }
 
     RaftGroup getGroup() {

@@ -211,6 +211,47 @@ class DataLossConsentTest {
         assertThat(listCauses()).containsOnly(Cause.MINORITY_UNREACHABLE);
     }
 
+    @Test
+    void oldDiskOfASoleVoterWaitsForConsent() {
+        startCluster(3);
+        crashNodes("storage2", "storage3");
+        cluster.acceptDataLoss("storage2", "storage3");
+        SimulatedNode survivor = cluster.machines.get("storage1");
+        survivor.kill();
+        SimulatedNode.DiskImage oldDisk = survivor.captureDisk();
+        cluster.startNode("storage1");
+        cluster.waitUntilReady("storage1");
+        List<String> addedNames = List.of(cluster.addNode(), cluster.addNode());
+        cluster.decommission("storage2", "storage3");
+        cluster.waitUntilSettled();
+
+        addedNames.forEach(name -> cluster.machines.get(name).pause());
+        survivor.crash();
+        survivor.restoreDisk(oldDisk);
+        cluster.startNode("storage1");
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.storageNodes.get("storage1").getRaftHost().getGroups())
+                .noneMatch(RaftGroup::isLeader);
+
+        addedNames.forEach(name -> cluster.machines.get(name).resume());
+        cluster.waitUntilSettled();
+        cluster.waitUntilReady("storage1");
+    }
+
+    @Test
+    void soleVoterResumesAfterARebootWithConsent() {
+        startCluster(3);
+        crashNodes("storage2", "storage3");
+        cluster.acceptDataLoss("storage2", "storage3");
+        crashNodes("storage1");
+        cluster.startNode("storage1");
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(listCauses("storage2", "storage3")).contains(Cause.MAJORITY_LOST);
+        cluster.acceptDataLoss("storage2", "storage3");
+        cluster.waitUntilReady("storage1");
+    }
+
     @ParameterizedTest(name = "isNoticeLost={0}")
     @ValueSource(booleans = {false, true})
     void decommissionedMajorityThatReturnsHasNoEffect(boolean isNoticeLost) {

@@ -67,7 +67,7 @@ public final class Front {
     final ClusterView view;
 
     private final Simulation simulation;
-    private final NodeRuntime runtime;
+    final NodeRuntime runtime;
     private final TransactionManager transactions;
 
     Front(Simulation simulation, SimulatedNode node, NodeConfig config, boolean forwardsIntents) {
