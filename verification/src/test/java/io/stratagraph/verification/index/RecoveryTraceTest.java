@@ -5,7 +5,9 @@ import static io.stratagraph.verification.index.Front.LABEL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stratagraph.front.admin.ClusterOperations;
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.Timestamps;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
@@ -19,11 +21,15 @@ import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.audit.GraphAuditMethods;
+import io.stratagraph.protocol.backup.PinnedSnapshot;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.Decommission;
+import io.stratagraph.protocol.cluster.MajorityRecovery;
+import io.stratagraph.protocol.cluster.Outage;
 import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.transaction.TransactionMethods;
+import io.stratagraph.simulation.LoopConditions;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.simulation.Simulation;
 import java.time.Duration;
@@ -31,6 +37,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -278,8 +286,138 @@ class RecoveryTraceTest {
         assertThat(front.view.getMap().getPlacement(1).replicas()).doesNotContain("storage2");
     }
 
-    /** Runs {@code writes}, restarts {@code node} with its disk from before them, and allows time for the recovery. */
+    @Test
+    void lostCommitWaitsForConsentAndReturnsWithTheCurrentDisk() {
+        String email = allocateEmail(0);
+        List<SimulatedNode.DiskImage> currentDisks = new ArrayList<>();
+        restoreOldDisk(storage2, () -> {
+            addVertex(1, EMAIL, email);
+            cluster.runForSeconds(1);
+            currentDisks.add(storage2.captureDisk());
+        });
+
+        assertThatThrownBy(() -> addVertex(0, KEY, "a")).hasMessageContaining("RETRYABLE");
+        assertThat(pollRecovery(List.of(0)).listLostPartitions()).containsExactly(1);
+        cluster.runForSeconds(4);
+        assertThat(front.run(() -> front.view.createMajorityRecovery().findOutages())
+                        .outages())
+                .singleElement()
+                .extracting(Outage::describeWithAdvice)
+                .asString()
+                .contains("partitions=[1]", "old disks", "--accept-data-loss");
+
+        storage2.crash();
+        storage2.restoreDisk(currentDisks.getFirst());
+        cluster.startStorageNode(storage2);
+        cluster.waitUntilReady();
+        assertThat(findByEmail(email)).hasSize(1);
+    }
+
+    @Test
+    void restoresClaimsOfAUniqueIndexThatThePartitionHasLost() {
+        IndexCluster smallCluster = new IndexCluster(1, new ClusterShape(2, 2, 1, 1, 2));
+        Front client = smallCluster.addFront(false);
+        LongConsumer addOwner = id -> client.write(transaction -> transaction.addVertex(
+                new VertexRecord(ElementId.of(id), LABEL, Map.of(EMAIL, Front.toProperties("a"))), false));
+        addOwner.accept(1);
+        smallCluster.runForSeconds(1);
+        SimulatedNode node = smallCluster.storageNodes.getFirst();
+        SimulatedNode.DiskImage oldDisk = node.captureDisk();
+        assertThat(client.applySchema(EMAIL_INDEX)).isEmpty();
+        smallCluster.runForSeconds(2);
+
+        node.crash();
+        node.restoreDisk(oldDisk);
+        smallCluster.startStorageNode(node);
+        smallCluster.runForSeconds(4);
+
+        assertThatThrownBy(() -> addOwner.accept(2)).hasMessageContaining("CONSTRAINT_VIOLATION");
+    }
+
+    @Test
+    void interruptedRepairStillFollowsTheIntactPartition() {
+        ElementId intact = addVertex(0, KEY, "a");
+        ElementId damaged = addVertex(1, KEY, "b");
+        List<EdgeRecord> edges =
+                Stream.generate(() -> createEdge(intact, damaged)).limit(1000).toList();
+        front.write(transaction -> edges.forEach(transaction::addEdge));
+        List<IndexCluster.HeldMessages> laterRepairs = new ArrayList<>();
+        loseWrites(storage2, () -> {
+            front.write(transaction -> edges.forEach(transaction::removeEdge));
+            AtomicInteger prepareCount = new AtomicInteger();
+            laterRepairs.add(cluster.hold(TransactionMethods.PREPARE, _ -> prepareCount.incrementAndGet() > 2));
+        });
+        assertThat(laterRepairs.getFirst().messages()).isNotEmpty();
+
+        storage1.kill();
+        laterRepairs.getFirst().interception().cancel();
+        cluster.startStorageNode(storage1);
+        cluster.waitUntilReady();
+
+        assertThat(readEdges(intact, Direction.OUT)).isEmpty();
+        assertNoDifference();
+    }
+
+    @Test
+    void repairsMoreLargeVerticesThanOneTransactionMayChange() {
+        List<String> emails = Stream.generate(() -> allocateEmail(0)).limit(80).toList();
+        List<ElementId> formerOwners =
+                emails.stream().map(email -> addVertex(1, EMAIL, email)).toList();
+        formerOwners.forEach(id -> front.write(
+                transaction -> transaction.setProperty(id, "document", Front.toProperties("x".repeat(500_000)))));
+        List<ElementId> owners = new ArrayList<>();
+        storage2.setLoopConditions(new LoopConditions(Duration.ofNanos(2_000), Duration.ZERO, 1024, 64 << 20));
+        loseWrites(storage2, () -> {
+            formerOwners.forEach(id -> front.write(transaction -> transaction.setProperty(id, EMAIL, List.of())));
+            emails.forEach(email -> owners.add(addVertex(0, EMAIL, email)));
+        });
+
+        assertThat(findByEmail(emails.getLast()))
+                .containsExactly(owners.getLast().getLong());
+        assertNoDifference();
+    }
+
+    @Test
+    void statusNamesTheErrorOfARecoveryThatKeepsFailing() {
+        cluster.replaceHandler(storage1, GraphAuditMethods.READ, (_, _) -> {
+            throw StratagraphException.invalidRequest("unreadable page");
+        });
+        loseWrites(storage2, () -> addVertex(1, EMAIL, allocateEmail(0)));
+
+        assertThat(front.run(() -> ClusterOperations.getStatus(front.view)).attention())
+                .anyMatch(line -> line.contains("unreadable page"));
+    }
+
+    @Test
+    void pinsManyPartitionsOfOneLoopBesideAbandonedSnapshots() {
+        IndexCluster wideCluster = new IndexCluster(1, new ClusterShape(1, 2, 40, 1, 2));
+        Front client = wideCluster.addFront(false);
+        for (int count = 0; count < 8; count++) {
+            client.run(() -> client.view
+                    .getSnapshotTimestamp()
+                    .thenCompose(timestamp -> PinnedSnapshot.pinAllReplicas(client.runtime, client.view, timestamp)));
+        }
+
+        assertThat(client.verifyGraph().examples()).isEmpty();
+    }
+
+    /** Like {@link #restoreOldDisk}, and accepts the loss if the cluster finds one. */
     private void loseWrites(SimulatedNode node, Runnable writes) {
+        restoreOldDisk(node, writes);
+        if (front.node.isRunning()
+                && !pollRecovery(List.of(0, 1)).listLostPartitions().isEmpty()) {
+            cluster.runForSeconds(4);
+        }
+    }
+
+    private MajorityRecovery.Progress pollRecovery(List<Integer> acceptedPartitions) {
+        return front.run(() -> front.view
+                .createMajorityRecovery()
+                .poll(new MajorityRecovery.Request(List.of(), acceptedPartitions, 0)));
+    }
+
+    /** Runs {@code writes}, restarts {@code node} with its disk from before them, and allows time for the recovery. */
+    private void restoreOldDisk(SimulatedNode node, Runnable writes) {
         cluster.runForSeconds(1);
         SimulatedNode.DiskImage image = node.captureDisk();
         writes.run();
