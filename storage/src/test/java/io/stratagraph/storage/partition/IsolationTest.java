@@ -225,4 +225,17 @@ class IsolationTest {
                         CommitResult.Aborted.class,
                         aborted -> assertThat(aborted.reason()).isEqualTo(AbortReason.CONFLICT));
     }
+
+    @Test
+    void renewalWaitsForAnAcknowledgedMarkThatIsNotAppliedYet() {
+        cluster.await(client.startCommit(
+                client.getTimestamp(),
+                List.of(new ReadCondition.VertexExistence(second)),
+                new Mutation.MarkVertex(first, false)));
+
+        CompletableFuture<CommitResult> renewal =
+                client.startCommit(client.getTimestamp(), List.of(), new Mutation.MarkVertex(first, true));
+
+        assertThat(cluster.await(renewal)).isInstanceOf(CommitResult.Committed.class);
+    }
 }

@@ -251,6 +251,9 @@ public final class PrepareService {
             if (conflict == null) {
                 conflict = term.locks.findSizeConflict(footprints, this::getFreeBytes);
             }
+            if (conflict == null) {
+                conflict = term.locks.findPendingMark(contents.mutations());
+            }
             if (conflict != null) {
                 waitOrReject(conflict.getOwner(), describeConflict(conflict));
                 return;

@@ -1,6 +1,7 @@
 package io.stratagraph.storage.partition.lock;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.storage.partition.state.PartitionState;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -134,6 +135,26 @@ public final class LockTable {
                         List.of(LockScope.PROPERTY_WRITES),
                         Long.MAX_VALUE,
                         held -> held.writesKind(LockScope.PROPERTIES));
+            }
+        }
+        return null;
+    }
+
+    /** Returns a pending first mark of a vertex whose mark one of {@code mutations} renews, or null. It may already be acknowledged. */
+    public @Nullable Footprint findPendingMark(List<Mutation> mutations) {
+        for (Mutation mutation : mutations) {
+            if (mutation instanceof Mutation.MarkVertex mark && mark.isRenewal()) {
+                KeyLocks locks = locksByKey.get(mark.vertex());
+                Mutation firstMark = new Mutation.MarkVertex(mark.vertex(), false);
+                Footprint marker = locks == null
+                        ? null
+                        : locks.findNewest(
+                                List.of(LockScope.PROPERTY_WRITES),
+                                Long.MAX_VALUE,
+                                held -> held.getWrites().contains(firstMark));
+                if (marker != null) {
+                    return marker;
+                }
             }
         }
         return null;
