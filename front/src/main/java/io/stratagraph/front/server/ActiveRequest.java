@@ -51,11 +51,7 @@ final class ActiveRequest {
                 pool, WorkClass.SHORT_READ, startNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
         this.pool = pool;
         this.startNanos = startNanos;
-        context.addCancelListener(() -> {
-            if (!mayCommit) {
-                outcome.completeExceptionally(context.getCancellation());
-            }
-        });
+        context.addCancelListener(this::failIfCancelled);
     }
 
     RequestContext getContext() {
@@ -103,6 +99,23 @@ final class ActiveRequest {
     void startCommit() {
         context.throwIfCancelled();
         mayCommit = true;
+    }
+
+    /** Like {@link #startCommit}. Returns what to run if this attempt ends unapplied, so that the request can fail while it waits for the next. */
+    Runnable startRepeatableCommit() {
+        boolean mayHaveCommitted = mayCommit;
+        startCommit();
+        return () -> {
+            mayCommit = mayHaveCommitted;
+            failIfCancelled();
+        };
+    }
+
+    private void failIfCancelled() {
+        StratagraphException cancellation = context.getCancellation();
+        if (cancellation != null && !mayCommit) {
+            outcome.completeExceptionally(cancellation);
+        }
     }
 
     /** Returns whether the caller may send the final message, which it must then do at once. */

@@ -55,7 +55,7 @@ final class QueryExecutor {
                     request,
                     (transaction, stream) -> runTask(request, transaction, stream)
                             .thenApply(_ -> {
-                                request.state().startCommit();
+                                transaction.addAbortListener(request.state().startRepeatableCommit());
                                 return stream;
                             }));
         }

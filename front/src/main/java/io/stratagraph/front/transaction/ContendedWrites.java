@@ -11,6 +11,7 @@ import io.stratagraph.protocol.cluster.PartitionRouter;
 import io.stratagraph.protocol.transaction.AbortReason;
 import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.protocol.transaction.TransactionMethods.AdvisoryLock;
+import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
@@ -18,8 +19,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -32,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A vertex is contended from a conflict until its queue has been idle for a while. The lane takes an advisory lock at
  * the vertex's leader, which lanes get in arrival order, runs the queued requests one after another in one transaction,
  * and commits once. That equals a serial execution. The lock only avoids conflicts: the commit is validated as usual.
+ *
+ * <p>A batch aborts as a whole, so it takes only requests of one <b>group</b>. Requests that read the key on which their batch conflicted
+ * form the group of that key, and each request with a search forms its own. The ungrouped ones get at least every other batch.
  */
 final class ContendedWrites {
     private static final int MAX_QUEUE_LENGTH = 4_096;
@@ -43,6 +49,9 @@ final class ContendedWrites {
     /** A batch has the earliest deadline of its requests, so a request with less time than this runs alone. */
     private static final long MIN_SHARED_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** A request that runs longer than this is not worth running twice, and no queue waits for it. */
+    private static final long MAX_REQUEST_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** A write request whose attempts so far have applied nothing. */
@@ -52,6 +61,12 @@ final class ContendedWrites {
         /** Returns false if the request needs a transaction of its own. */
         boolean isCombinable();
 
+        /** Returns the key that made the request's batch conflict, or null. */
+        @Nullable
+        Object getConflictKey();
+
+        void setConflictKey(Object key);
+
         /** Runs the request in {@code transaction}, and returns the action that reports its result after the commit. */
         CompletableFuture<Runnable> runBody(GraphTransaction transaction);
 
@@ -59,7 +74,17 @@ final class ContendedWrites {
         void handleFailure(Throwable error);
     }
 
-    private record Entry(Request request, boolean isCombinable, Map<ElementId, Boolean> expectedVertices) {}
+    /** {@code expectedReads} and {@code expectedVertices} are from the request's last attempt. */
+    private record Entry(
+            Request request,
+            boolean isCombinable,
+            @Nullable Object group,
+            List<ReadCondition> expectedReads,
+            Map<ElementId, Boolean> expectedVertices) {
+        Entry toUncombinable() {
+            return new Entry(request, false, group, List.of(), Map.of());
+        }
+    }
 
     private final EventLoop loop;
     private final ClusterView view;
@@ -73,8 +98,8 @@ final class ContendedWrites {
     }
 
     /** Queues {@code request} and returns true if {@code attempt} reads and writes a vertex known to be contended. */
-    boolean enqueueIfContended(Request request, GraphTransaction attempt) {
-        if (queues.isEmpty() || attempt.isReadOnly()) {
+    boolean enqueueIfContended(Request request, GraphTransaction attempt, long attemptStartNanos) {
+        if (queues.isEmpty() || attempt.isReadOnly() || loop.getNanos() - attemptStartNanos > MAX_REQUEST_NANOS) {
             return false;
         }
         for (ReadCondition condition : attempt.getWriteState().reads().collectConditions()) {
@@ -102,6 +127,11 @@ final class ContendedWrites {
         return false;
     }
 
+    /** Returns the whole list for a range of edges, whose bounds differ between attempts. */
+    private static ReadCondition widenRead(ReadCondition condition) {
+        return condition instanceof ReadCondition.AdjacencyRange range ? range.list() : condition;
+    }
+
     private static @Nullable ElementId findReadVertex(@Nullable ReadCondition condition) {
         return switch (condition) {
             case ReadCondition.Property property -> property.vertex();
@@ -119,8 +149,7 @@ final class ContendedWrites {
             return null;
         }
         WriteSet writes = attempt.getWriteState().writes();
-        ReadCondition widened = condition instanceof ReadCondition.AdjacencyRange range ? range.list() : condition;
-        if (widened instanceof ReadCondition.Adjacency list) {
+        if (widenRead(condition) instanceof ReadCondition.Adjacency list) {
             boolean isRewritten = writes.getEdgeChanges(vertex, list.direction()).stream()
                     .flatMap(edge -> Stream.of(edge.stored, edge.current))
                     .anyMatch(edge -> edge != null && EdgeRanges.coversEdge(condition, list.direction(), edge));
@@ -138,6 +167,7 @@ final class ContendedWrites {
         private boolean isBusy;
 
         private long batchCount;
+        private boolean wasLastBatchGrouped;
 
         VertexQueue(ElementId vertex) {
             this.vertex = vertex;
@@ -150,6 +180,8 @@ final class ContendedWrites {
             entries.addLast(new Entry(
                     request,
                     request.isCombinable(),
+                    manager.collectSearches(attempt).isEmpty() ? request.getConflictKey() : request,
+                    attempt.getWriteState().reads().collectConditions(),
                     attempt.getWriteState().cache().sampleVertices()));
             startNextBatch();
             return true;
@@ -187,13 +219,21 @@ final class ContendedWrites {
         }
 
         private List<Entry> takeBatch() {
+            Object group = wasLastBatchGrouped && entries.stream().anyMatch(entry -> entry.group == null)
+                    ? null
+                    : entries.getFirst().group;
+            wasLastBatchGrouped = group != null;
             List<Entry> batch = new ArrayList<>();
-            do {
-                batch.add(entries.removeFirst());
-            } while (batch.size() < MAX_BATCH_SIZE
-                    && canShareBatch(batch.getFirst())
-                    && !entries.isEmpty()
-                    && canShareBatch(entries.getFirst()));
+            for (Iterator<Entry> queued = entries.iterator(); queued.hasNext() && batch.size() < MAX_BATCH_SIZE; ) {
+                Entry entry = queued.next();
+                if (Objects.equals(entry.group, group)) {
+                    if (!batch.isEmpty() && !(canShareBatch(batch.getFirst()) && canShareBatch(entry))) {
+                        break;
+                    }
+                    batch.add(entry);
+                    queued.remove();
+                }
+            }
             return batch;
         }
 
@@ -223,6 +263,9 @@ final class ContendedWrites {
         private final List<Runnable> completions = new ArrayList<>();
         private final long startNanos = loop.getNanos();
 
+        /** Whether the lock is released and all requests but the running one are queued again. */
+        private boolean isDetached;
+
         Batch(VertexQueue queue, List<Entry> entries, Runnable releaseLock) {
             this.queue = queue;
             this.entries = entries;
@@ -251,10 +294,16 @@ final class ContendedWrites {
 
         /** Plans the commit after each request, so that none is excused from a constraint by a later one. */
         private void runNextRequest(GraphTransaction transaction) {
+            Cancellable timer = loop.schedule(MAX_REQUEST_NANOS, () -> detachRunningRequest(transaction));
             Futures.callSafely(() -> entries.get(completions.size()).request.runBody(transaction))
                     .thenCompose(completion ->
                             new CommitPlanner(transaction).planMutations().thenApply(_ -> completion))
                     .whenComplete((completion, error) -> {
+                        timer.cancel();
+                        if (isDetached) {
+                            finishDetachedRequest(transaction, completion, error);
+                            return;
+                        }
                         if (error != null) {
                             abandonBatch(transaction, Futures.unwrap(error));
                             return;
@@ -268,6 +317,32 @@ final class ContendedWrites {
                     });
         }
 
+        private void detachRunningRequest(GraphTransaction transaction) {
+            isDetached = true;
+            transaction.reportAbort();
+            List<Entry> others = new ArrayList<>(entries);
+            others.remove(completions.size());
+            queue.requeue(others);
+            releaseLock.run();
+        }
+
+        /** Unless the request was the first, its transaction holds the writes of requests that have run again. */
+        private void finishDetachedRequest(
+                GraphTransaction transaction, Runnable completion, @Nullable Throwable error) {
+            Entry entry = entries.get(completions.size());
+            if (completions.isEmpty() && error == null) {
+                completions.add(completion);
+                reportOutcome(manager.commit(transaction), List.of(entry));
+                return;
+            }
+            manager.rollBack(transaction);
+            if (completions.isEmpty() && error != null) {
+                entry.request.handleFailure(Futures.unwrap(error));
+            } else {
+                queue.requeue(List.of(entry.toUncombinable()));
+            }
+        }
+
         /** Only the first request's error is its own. A later one saw uncommitted writes, so it runs again alone. */
         private void abandonBatch(GraphTransaction transaction, Throwable error) {
             manager.rollBack(transaction);
@@ -277,7 +352,7 @@ final class ContendedWrites {
                 entries.removeFirst();
                 failed.handleFailure(error);
             } else {
-                entries.set(failedIndex, new Entry(failed, false, Map.of()));
+                entries.set(failedIndex, entries.get(failedIndex).toUncombinable());
             }
             queue.requeue(entries);
             releaseLock.run();
@@ -289,6 +364,10 @@ final class ContendedWrites {
             CompletableFuture<Void> committed = manager.commit(transaction);
             queue.requeue(entries.subList(completions.size(), entries.size()));
             releaseLock.run();
+            reportOutcome(committed, included);
+        }
+
+        private void reportOutcome(CompletableFuture<Void> committed, List<Entry> included) {
             committed.whenComplete((_, error) -> {
                 if (error == null) {
                     completions.forEach(Runnable::run);
@@ -301,13 +380,33 @@ final class ContendedWrites {
         private void handleCommitFailure(List<Entry> included, Throwable error) {
             boolean isFaultOfOneRequest = error instanceof StratagraphException failure
                     && (failure.getCode() == ErrorCode.CONSTRAINT_VIOLATION
-                            || failure.getCode() == ErrorCode.INVALID_REQUEST);
+                            || failure.getCode() == ErrorCode.INVALID_REQUEST
+                            || (failure instanceof AbortedException aborted
+                                    && aborted.abort.reason() == AbortReason.VERTEX_MARKED));
             if (isFaultOfOneRequest && included.size() > 1) {
-                queue.requeue(included.stream()
-                        .map(entry -> new Entry(entry.request, false, Map.of()))
-                        .toList());
+                queue.requeue(included.stream().map(Entry::toUncombinable).toList());
             } else {
+                if (error instanceof AbortedException aborted && aborted.isConflict()) {
+                    groupReaders(included, aborted.abort.failedCondition());
+                }
                 included.forEach(entry -> entry.request.handleFailure(error));
+            }
+        }
+
+        /** Gives the requests that made the read {@code failed} a group, unless all of them did. */
+        private static void groupReaders(List<Entry> included, @Nullable ReadCondition failed) {
+            if (failed == null) {
+                return;
+            }
+            // A conflict with a lock names only the vertex.
+            ElementId locked = failed instanceof ReadCondition.VertexExistence existence ? existence.vertex() : null;
+            Object key = locked != null ? locked : widenRead(failed);
+            List<Entry> readers = included.stream()
+                    .filter(entry -> entry.expectedReads.stream()
+                            .anyMatch(read -> key.equals(locked != null ? findReadVertex(read) : widenRead(read))))
+                    .toList();
+            if (readers.size() < included.size()) {
+                readers.forEach(entry -> entry.request.setConflictKey(key));
             }
         }
     }

@@ -12,6 +12,7 @@ import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.runtime.work.RequestContext;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ public final class GraphTransaction {
     private final @Nullable WriteState state;
     private final GraphReader reader;
     private final GraphReader prefetchReader;
+    private final List<Runnable> abortListeners = new ArrayList<>(0);
 
     GraphTransaction(IndexClient indexClient, Snapshot snapshot, Mode mode) {
         this.snapshot = snapshot;
@@ -127,6 +129,17 @@ public final class GraphTransaction {
      */
     public void keepDuplicates() {
         keepsDuplicates = true;
+    }
+
+    /** Runs {@code listener} if the writes so far are rolled back or aborted. */
+    public void addAbortListener(Runnable listener) {
+        abortListeners.add(listener);
+    }
+
+    void reportAbort() {
+        List<Runnable> listeners = List.copyOf(abortListeners);
+        abortListeners.clear();
+        listeners.forEach(Runnable::run);
     }
 
     public boolean isReadOnly() {

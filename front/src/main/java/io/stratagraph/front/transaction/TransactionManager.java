@@ -16,6 +16,7 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.model.query.SearchCondition;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.ReadPolicy;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts, commits and retries the transactions of one lane. Deadlines are values of {@link EventLoop#getNanos}.
@@ -205,22 +207,29 @@ public final class TransactionManager {
     /** Ends {@code transaction} without applying its writes. */
     public void rollBack(GraphTransaction transaction) {
         recordReads(transaction);
+        transaction.reportAbort();
+    }
+
+    /** Returns the searches that a commit of {@code transaction} would validate. */
+    List<SearchCondition> collectSearches(GraphTransaction transaction) {
+        WriteState state = transaction.getWriteState();
+        ClusterMap map = view.getMap();
+        return map.featureVersion().includes(FeatureVersion.SEARCH_VALIDATION)
+                ? state.reads().getSearches().collectConditions(state.writes(), map.getPartitionCount())
+                : List.of();
     }
 
     private CompletableFuture<Void> sendCommit(GraphTransaction transaction, List<Mutation> mutations) {
         if (mutations.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        WriteState state = transaction.getWriteState();
-        ClusterMap map = view.getMap();
+
         CommitRequest request = new CommitRequest(
                 transaction.getTimestamp(),
                 transaction.getSchema().version(),
                 mutations,
-                state.reads().collectConditions(),
-                map.featureVersion().includes(FeatureVersion.SEARCH_VALIDATION)
-                        ? state.reads().getSearches().collectConditions(state.writes(), map.getPartitionCount())
-                        : List.of(),
+                transaction.getWriteState().reads().collectConditions(),
+                collectSearches(transaction),
                 transaction.getContext().getDeadlineNanos(),
                 forwardsIntents);
         return coordinator.commit(request).thenAccept(result -> {
@@ -231,7 +240,10 @@ public final class TransactionManager {
                         committed.intents().thenAccept(batches -> batches.forEach(indexClient::forwardIntents));
                     }
                 }
-                case CommitResult.Aborted abort -> throw convertAbort(transaction, abort);
+                case CommitResult.Aborted abort -> {
+                    transaction.reportAbort();
+                    throw convertAbort(transaction, abort);
+                }
                 case CommitResult.Unknown unknown -> throw StratagraphException.unknownOutcome(unknown.message());
             }
         });
@@ -267,6 +279,7 @@ public final class TransactionManager {
         private int retryCount;
         private int refusedReadCount;
         private int expiredSearchCount;
+        private @Nullable Object conflictKey;
 
         /** Once set, no later failure proves that nothing was applied. */
         private boolean hadUnknownOutcome;
@@ -294,11 +307,12 @@ public final class TransactionManager {
         }
 
         private void runAttempt(GraphTransaction transaction) {
+            long startNanos = loop.getNanos();
             Futures.callSafely(() -> body.apply(transaction)).whenComplete((value, error) -> {
                 if (error != null) {
                     rollBack(transaction);
                     handleFailure(Futures.unwrap(error));
-                } else if (contendedWrites.enqueueIfContended(this, transaction)) {
+                } else if (contendedWrites.enqueueIfContended(this, transaction, startNanos)) {
                     rollBack(transaction);
                 } else {
                     commitAttempt(transaction, value);
@@ -325,6 +339,16 @@ public final class TransactionManager {
         @Override
         public boolean isCombinable() {
             return !isIdempotent;
+        }
+
+        @Override
+        public @Nullable Object getConflictKey() {
+            return conflictKey;
+        }
+
+        @Override
+        public void setConflictKey(Object key) {
+            conflictKey = key;
         }
 
         @Override

@@ -69,6 +69,20 @@ class RequestTableTest {
     }
 
     @Test
+    void callsATimeoutBetweenAttemptsRetryableUnlessOneHadNoOutcome() {
+        ActiveRequest queued = startRequest(50);
+        ActiveRequest unresolved = startRequest(50);
+        queued.startRepeatableCommit().run();
+        unresolved.startCommit();
+        unresolved.startRepeatableCommit().run();
+
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(queued.getOutcome().exceptionNow()).hasMessageStartingWith("RETRYABLE:");
+        assertThat(unresolved.getOutcome().exceptionNow()).hasMessageStartingWith("UNKNOWN_OUTCOME:");
+    }
+
+    @Test
     void blamesNoNodeForATimeout() {
         ActiveRequest request = startRequest(50);
 

@@ -7,6 +7,9 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.Slots;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.Operator;
+import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.runtime.Futures;
@@ -16,13 +19,17 @@ import io.stratagraph.verification.index.Front;
 import io.stratagraph.verification.index.IndexCluster;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Increments one counter 1,000 times per simulated second through many lanes. */
 @Tag("slow")
@@ -75,6 +82,77 @@ class ContendedWritesTest {
         assertThat(results).doesNotHaveDuplicates().hasSizeGreaterThan(REQUEST_COUNT / 2);
         assertThat(lanes.getFirst().read(ContendedWritesTest::readCounter))
                 .isBetween((long) results.size(), results.size() + unknownCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void requestsThatKeepConflictingElsewhereDoNotDelayTheOthers(boolean searches) {
+        ElementId busy = ElementId.of(1);
+        simulation.await(lanes.getFirst().startTransaction(transaction -> {
+            transaction.addVertex(new VertexRecord(busy, "busy", Map.of()), false);
+            return CompletableFuture.completedFuture(null);
+        }));
+        VertexQuery search =
+                new VertexQuery(List.of("busy"), List.of(PropertyFilter.of("flag", Operator.EQ, true)), true, null);
+        for (int millis = 0; millis < REQUEST_COUNT; millis += 100) {
+            Front lane = lanes.get(millis / 100 % LANE_COUNT);
+            simulation.schedule(
+                    Duration.ofMillis(millis).toNanos(),
+                    () -> lane.startTransaction(transaction -> {
+                        CompletableFuture<?> check = searches
+                                ? transaction.getReader().findVertices(search, 1)
+                                : transaction.getReader().readVertices(List.of(busy), VertexQuery.WHOLE);
+                        return check.thenCompose(_ -> setFlag(lane, busy, true))
+                                .thenCompose(_ -> setFlag(lane, busy, false))
+                                .thenCompose(_ -> copyCounter(transaction));
+                    }));
+        }
+
+        runIncrements((_, _) -> {});
+
+        assertThat(results).isEqualTo(getSequence(REQUEST_COUNT));
+        assertThat(Duration.ofNanos(Collections.max(latencyNanos))).isLessThan(Duration.ofSeconds(2));
+    }
+
+    @Test
+    void slowRequestsDoNotHoldTheQueue() {
+        int[] attemptCounts = new int[LANE_COUNT];
+        for (int index = 0; index < LANE_COUNT; index++) {
+            int laneIndex = index;
+            Front lane = lanes.get(index);
+            // All but the first become slow only once they are queued.
+            simulation.schedule(
+                    Duration.ofMillis(500 + 150L * index).toNanos(),
+                    () -> lane.startTransaction(transaction -> lane.getLoop()
+                            .delay(
+                                    attemptCounts[laneIndex]++ == Math.min(1, laneIndex)
+                                            ? Duration.ofSeconds(2).toNanos()
+                                            : 0)
+                            .thenCompose(_ -> transaction
+                                    .getReader()
+                                    .readVertices(
+                                            List.of(COUNTER),
+                                            new VertexQuery(List.of(), List.of(), true, List.of("other"))))
+                            .thenRun(() -> transaction.setProperty(COUNTER, "result", Front.toProperties(1L)))));
+        }
+
+        runIncrements((_, _) -> {});
+
+        assertThat(results).isEqualTo(getSequence(REQUEST_COUNT));
+        assertThat(Duration.ofNanos(Collections.max(latencyNanos))).isLessThan(Duration.ofSeconds(1));
+        assertThat(attemptCounts[0]).isOne();
+    }
+
+    private static CompletableFuture<Void> setFlag(Front lane, ElementId vertex, boolean value) {
+        return lane.startTransaction(transaction -> {
+            transaction.setProperty(vertex, "flag", Front.toProperties(value));
+            return CompletableFuture.completedFuture(null);
+        });
+    }
+
+    private static CompletableFuture<Void> copyCounter(GraphTransaction transaction) {
+        return readCounter(transaction)
+                .thenAccept(value -> transaction.setProperty(COUNTER, "copy", Front.toProperties(value)));
     }
 
     /** Fills the result lists, in ascending order. {@code extraWrite} gets each attempt and its new value. */
