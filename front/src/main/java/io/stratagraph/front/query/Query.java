@@ -2,9 +2,12 @@ package io.stratagraph.front.query;
 
 import io.stratagraph.model.StratagraphException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -215,7 +218,7 @@ public final class Query {
 
     /**
      * Returns digests of which a resend of this query has at least one. That of the statements is the same for bytecode
-     * and a script. That of a script's text also holds when {@code datetime()} or {@code UUID()} yields a new value.
+     * and a script. That of a script's text is the only one that release 0.2.0 can share with a resend that has other values.
      */
     public List<String> computeFingerprints() {
         List<String> fingerprints = new ArrayList<>(2);
@@ -224,8 +227,21 @@ public final class Query {
         }
         if (script != null) {
             fingerprints.add(QueryDigest.computeDigest(List.of(script, bindings)));
+            if (hasArgumentStatements || hasGeneratedLiteral) {
+                fingerprints.add(computeTemplateDigest(script));
+            }
         }
         return fingerprints;
+    }
+
+    /** Hashes the statements with placeholders for the values that differ between runs: results of traversals and generated literals. */
+    private String computeTemplateDigest(String text) {
+        ScriptParser parser =
+                new ScriptParser(text, bindings, argument -> QueryDigest.computeDigest(normalizeAgain(argument)));
+        parser.usesPlaceholderLiterals = true;
+        List<Statement> templates = new ArrayList<>();
+        parser.parseScript(statement -> templates.add(normalizeAgain(statement)), _ -> {});
+        return QueryDigest.computeDigest(List.of("template", templates));
     }
 
     /** Returns the steps without any argument value, for logs. */
@@ -246,15 +262,35 @@ public final class Query {
                     "the statements give different values of idempotencyKey; a script is one write with one key");
         }
         if (isMutating()) {
-            normalized.getStepInstructions().forEach(Query::checkNotKeyModulator);
+            checkNoKeyModulator(normalized);
         }
         return normalized;
+    }
+
+    private static void checkNoKeyModulator(@Nullable Object value) {
+        switch (value) {
+            case Bytecode traversal -> {
+                for (Bytecode.Instruction step : traversal.getStepInstructions()) {
+                    checkNotKeyModulator(step);
+                    checkNoKeyModulator(Arrays.asList(step.getArguments()));
+                }
+            }
+            case Collection<?> items -> items.forEach(Query::checkNoKeyModulator);
+            case Map<?, ?> map -> checkNoKeyModulator(map.values());
+            case null, default -> {}
+        }
+    }
+
+    /** Returns whether {@code text} names an idempotency key in any spelling. */
+    public static boolean mentionsIdempotency(String text) {
+        return text.toLowerCase(Locale.ROOT).contains("idempoten");
     }
 
     private static void checkNotKeyModulator(Bytecode.Instruction step) {
         if (step.getOperator().equals("with")
                 && step.getArguments().length > 0
-                && IDEMPOTENCY_KEY.equals(step.getArguments()[0])) {
+                && step.getArguments()[0] instanceof String name
+                && mentionsIdempotency(name)) {
             throw StratagraphException.invalidRequest(
                     "with('idempotencyKey') after a step configures only that step; put it directly after g");
         }

@@ -3,6 +3,7 @@ package io.stratagraph.front.query;
 import io.stratagraph.front.query.Statement.Terminal;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.value.Dates;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -62,6 +63,9 @@ final class ScriptParser {
 
     /** Whether {@code datetime()} or {@code UUID()} has yielded a new value. */
     boolean hasGeneratedLiteral;
+
+    /** Whether {@code datetime()} and {@code UUID()} yield constants that no client writes. */
+    boolean usesPlaceholderLiterals;
 
     ScriptParser(String script, Map<String, ?> bindings, Function<Statement, @Nullable Object> argumentEvaluator) {
         this.scanner = new ScriptScanner(script);
@@ -393,6 +397,9 @@ final class ScriptParser {
         boolean uuid = typeName.equals("UUID");
         if (arguments.isEmpty()) {
             hasGeneratedLiteral = true;
+            if (usesPlaceholderLiterals) {
+                return uuid ? new UUID(Long.MIN_VALUE, Long.MIN_VALUE) : OffsetDateTime.MIN;
+            }
             return uuid ? UUID.randomUUID() : DatetimeHelper.datetime();
         }
         if (arguments.size() != 1 || !(arguments.getFirst() instanceof String text)) {

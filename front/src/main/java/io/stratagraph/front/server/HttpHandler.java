@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.stratagraph.front.query.Query;
 import io.stratagraph.front.server.access.Login;
 import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.server.wire.DriverProfile;
@@ -136,7 +137,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
                 SaslGate gate =
                         new SaslGate(authenticator, new UnauthenticatedFrameLimiter(unauthenticatedBytes), login);
                 WebSocketHandler.upgrade(context, request, connection, gate);
-            } else if (login == null) {
+            } else if (login == null || !login.isValid()) {
                 sendFailure(ClientError.UNAUTHENTICATED);
             } else if (path.equals(StatusEndpoints.SERVER_PATH)) {
                 sendJson(StatusEndpoints.getServerStatus(connection.getLane()));
@@ -264,8 +265,8 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
 
         /** Options are read only from the body, so a key elsewhere would let a resend apply twice. */
         private void checkNoKeyOutsideBody() {
-            if (request.headers().contains("Idempotency-Key")
-                    || request.uri().toLowerCase(Locale.ROOT).contains("idempotency")) {
+            if (request.headers().names().stream().anyMatch(Query::mentionsIdempotency)
+                    || Query.mentionsIdempotency(request.uri())) {
                 throw StratagraphException.invalidRequest(
                         "an idempotency key in a header or the URL has no effect; send it as \"idempotencyKey\" in the body");
             }
@@ -340,7 +341,16 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
         }
 
         private void sendResponse(FullHttpResponse response) {
-            boolean keepAlive = HttpUtil.isKeepAlive(request) && !(connection.isDraining() && requests.size() == 1);
+            sendResponse(response, false);
+        }
+
+        /** A draining connection stays open if the client {@code needsConnection} for the rest of a transaction. */
+        private void sendResponse(FullHttpResponse response, boolean needsConnection) {
+            boolean keepAlive = HttpUtil.isKeepAlive(request)
+                    && (!connection.isDraining()
+                            || requests.size() > 1
+                            || needsConnection
+                            || connection.awaitsSessionClose());
             HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), keepAlive);
             CompletableFuture<Void> written = connection.writeAndTrack(response);
             if (keepAlive) {
@@ -376,7 +386,8 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
 
             @Override
             void send(ByteBuf message) {
-                sendResponse(HttpResponses.create(HttpResponseStatus.OK, getMimeType(), message));
+                sendResponse(
+                        HttpResponses.create(HttpResponseStatus.OK, getMimeType(), message), leavesTransactionOpen());
             }
 
             @Override

@@ -85,7 +85,9 @@ final class QueryExecutor {
         return transactions
                 .runWriteOnce(request.context(), key, ResultListCodec.INSTANCE, transaction -> {
                     ResultStream stream = new ResultStream(request, ResultStream.Mode.RETAINING);
-                    return body.apply(transaction, stream).thenApply(ResultStream::getRetainedResults);
+                    return body.apply(transaction, stream)
+                            .thenApply(ResultStream::getRetainedResults)
+                            .thenApply(ResultListCodec.INSTANCE::toStoredForm);
                 })
                 .thenAccept(results -> sendResults(request, results));
     }

@@ -22,6 +22,8 @@ class QueryDigestTest {
             g.V().has('a', within(1, 2)).drop()            | g.V().has('a', within([2, 1])).drop()
             g.inject(datetime('2025-01-01T01:00:00+01:00')) | g.inject(datetime('2025-01-01T00:00:00Z'))
             g.addV().property('a', UUID())                 | g.addV().property('a', UUID())
+            g.addV().property('a', [UUID(), datetime()])   | g.with('evaluationTimeout', 5).addV().property('a', [UUID(), datetime()])
+            g.V(1).addE('a').to(g.V(2).next())             | g.with('batchSize', 5).V(1).addE('a').to(g.with('batchSize', 5).V(2L).next())
             g.addV().property('a', g.V(1).id().next())     | g.addV().property('a', g.V(1).id().next())
             """)
     void matchesTheSameWrite(String first, String second) {
@@ -43,6 +45,8 @@ class QueryDigestTest {
             g.V().has('a', regex('x')).drop()          | g.V().has('a', notRegex('x')).drop()
             g.V(1).addE('a').to(V(2))                  | g.V(1).addE('a').to(V(3))
             g.addV().iterate(); g.addV()               | g.addV('a').iterate(); g.addV()
+            g.addV().property('a', UUID())             | g.addV().property('a', datetime())
+            g.addV('a').property('a', UUID())          | g.addV('b').property('a', UUID())
             g.V().property('a', 1).next()              | g.V().property('a', 1)
             g.addV().property('a', g.V(1).id().next()) | g.addV().property('a', g.V(2).id().next())
             g.withStrategies(SeedStrategy(seed: 1)).V() | g.withStrategies(SeedStrategy(seed: 2)).V()

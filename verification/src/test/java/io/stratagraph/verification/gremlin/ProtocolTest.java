@@ -427,4 +427,25 @@ class ProtocolTest {
                     .contains("No query with id=");
         }
     }
+
+    @Test
+    void refusesAKeyInAChildTraversalOrInAnySpellingOfAHeader() throws Exception {
+        assertThat(http.postScript("g.inject(1).sideEffect(addV().with('idempotencyKey', 'k'))")
+                        .body())
+                .contains("put it directly after g");
+        for (String header : List.of("idempotencyKey", "X-Idempotency-Key")) {
+            assertThat(http.postScript("g.addV()", header, "k").body()).contains("has no effect");
+        }
+    }
+
+    @Test
+    void returnsTheSameOrderAndKeysToAResend() throws Exception {
+        String write = "g.with('idempotencyKey', '%s').addV('vote').constant(['carol', 'alice', 'bob']).%s";
+        String ranking = write.formatted("ranking", "dedup(local)");
+        String entries = write.formatted("entries", "project('names').unfold().groupCount()");
+
+        assertThat(List.of(http.query(ranking), http.query(ranking)))
+                .allSatisfy(results -> assertThat(results.toString()).containsSubsequence("carol", "alice", "bob"));
+        assertThat(http.query(entries).toString()).isEqualTo(http.query(entries).toString());
+    }
 }

@@ -9,8 +9,10 @@ import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.LinkedHashSet;
 import java.util.List;
 import org.apache.tinkerpop.gremlin.structure.io.Buffer;
+import org.apache.tinkerpop.gremlin.structure.io.binary.DataType;
 import org.apache.tinkerpop.gremlin.structure.io.binary.GraphBinaryReader;
 import org.apache.tinkerpop.gremlin.util.ser.NettyBufferFactory;
 import org.jspecify.annotations.Nullable;
@@ -36,13 +38,31 @@ public final class ResultListCodec implements Codec<List<@Nullable Object>> {
     @Override
     public List<@Nullable Object> decode(ByteReader reader) {
         try {
-            return new GraphBinaryReader().read(wrapBuffer(Unpooled.wrappedBuffer(reader.readBytes())));
+            return new OrderPreservingReader().read(wrapBuffer(Unpooled.wrappedBuffer(reader.readBytes())));
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot decode the results stored with an idempotency key", e);
         }
     }
 
+    /** Returns {@code results} as a resend gets them. GraphBinary lacks some types, such as that of a map's entry. */
+    public List<@Nullable Object> toStoredForm(List<@Nullable Object> results) {
+        return fromBytes(toBytes(results));
+    }
+
     private static Buffer wrapBuffer(ByteBuf bytes) {
         return new NettyBufferFactory().create(bytes);
+    }
+
+    /** TinkerPop's reader builds a {@code HashSet}, which loses the order of a sorted result. */
+    private static final class OrderPreservingReader extends GraphBinaryReader {
+        @Override
+        @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
+        public <T> T read(Buffer buffer) throws IOException {
+            int startIndex = buffer.readerIndex();
+            if (buffer.readByte() != DataType.SET.getCodeByte() || buffer.readByte() != 0) {
+                return super.read(buffer.readerIndex(startIndex));
+            }
+            return (T) new LinkedHashSet<Object>(readValue(buffer, List.class, false));
+        }
     }
 }
