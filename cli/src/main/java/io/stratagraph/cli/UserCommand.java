@@ -11,12 +11,11 @@ import java.io.Console;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,14 +43,13 @@ final class UserCommand {
                     Role role,
             @Mixin OutputOptions output)
             throws IOException {
-        Map<String, User> users = Files.exists(file) ? UserFile.read(file) : new LinkedHashMap<>();
-        String action = users.containsKey(name) ? "Replaced " : "Added ";
+        User user;
         try {
-            users.put(name, new User(name, role, PasswordHash.create(readPassword())));
+            user = new User(name, role, PasswordHash.create(readPassword()));
         } catch (IllegalArgumentException e) {
             throw new CommandException("Cannot add user " + name + ": " + e.getMessage(), e);
         }
-        UserFile.write(file, users.values());
+        String action = UserFile.update(file, users -> users.put(name, user) == null ? "Added " : "Replaced ");
         output.printResult(Map.of("added", name), action + name);
     }
 
@@ -61,11 +59,10 @@ final class UserCommand {
             @Option(names = "--users", paramLabel = "FILE", required = true) Path file,
             @Mixin OutputOptions output)
             throws IOException {
-        Map<String, User> users = UserFile.read(file);
-        if (users.remove(name) == null) {
-            throw new CommandException("User file " + file + " has no user " + name);
-        }
-        UserFile.write(file, users.values());
+        UserFile.update(
+                file.toRealPath(),
+                users -> Optional.ofNullable(users.remove(name))
+                        .orElseThrow(() -> new CommandException("User file " + file + " has no user " + name)));
         output.printResult(Map.of("removed", name), "Removed " + name);
     }
 

@@ -6,9 +6,12 @@ import io.stratagraph.front.server.access.PasswordHash;
 import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.server.access.UserFile;
 import io.stratagraph.front.server.access.UserFile.User;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -32,6 +35,27 @@ class UserCommandTest {
                 .isEqualTo("{\"users\":[{\"name\":\"bob\",\"role\":\"admin\"}]}");
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
                 .isEqualTo("rw-r-----");
+    }
+
+    @Test
+    void keepsARemovalThatRanWhileAnotherCommandReadAPassword() throws IOException {
+        Path file = directory.resolve("users");
+        UserFile.write(file, List.of(new User("ann", Role.ADMIN, PasswordHash.create("password-1"))));
+        InputStream originalInput = System.in;
+        System.setIn(new ByteArrayInputStream("password-2\n".getBytes(StandardCharsets.UTF_8)) {
+            @Override
+            public synchronized int read(byte[] bytes, int offset, int length) {
+                runCommand(0, "user", "remove", "ann", "--users=" + file);
+                return super.read(bytes, offset, length);
+            }
+        });
+        try {
+            runCommand(0, "user", "add", "bob", "--role=read", "--users=" + file);
+        } finally {
+            System.setIn(originalInput);
+        }
+
+        assertThat(UserFile.read(file)).containsOnlyKeys("bob");
     }
 
     @Test

@@ -99,7 +99,11 @@ public final class RequestDispatcher {
         boolean isRefusing = isRefusing(connection, responder);
         Cancellable use = connection.keepOpen();
         boolean isCommit = message.isOperation(GraphOp.TX_COMMIT);
+        // The .NET driver closes no session.
+        boolean precedesClose = (isCommit || message.isOperation(GraphOp.TX_ROLLBACK))
+                && responder.getDriver().language() != DriverProfile.Language.DOTNET;
         Consumer<@Nullable ClientError> listener = error -> loop.execute(() -> {
+            connection.setAwaitsSessionClose(precedesClose);
             connection.getCommitGuard().recordResponse(key, isCommit ? error : null);
             sendError(responder, error);
             use.cancel();
@@ -322,7 +326,7 @@ public final class RequestDispatcher {
             }
             compiler.applyCache(plans);
             Query query = compiler.getQuery();
-            if (query.isMutating() && !login.role().includes(Role.WRITE)) {
+            if (query.isMutating() && !query.isExplanation() && !login.role().includes(Role.WRITE)) {
                 listener.accept(ClientError.missingRole(login.role(), Role.WRITE));
                 return null;
             }
@@ -372,6 +376,7 @@ public final class RequestDispatcher {
             return checksCluster ? session.closeInCluster(deadlineNanos) : aborted;
         });
         closed.whenComplete((_, failure) -> {
+            connection.setAwaitsSessionClose(false);
             use.cancel();
             ClientError commitError = connection.getCommitGuard().takeFailure(key);
             ClientError error = commitError == null && failure != null ? ClientError.of(failure) : commitError;

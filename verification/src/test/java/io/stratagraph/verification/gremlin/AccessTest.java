@@ -360,4 +360,17 @@ class AccessTest {
                         .firstValue(header))
                 .isEmpty();
     }
+
+    @Test
+    void explainsAWriteToAReadUserButDoesNotProfileIt() throws Exception {
+        String body = "{\"gremlin\": \"g.addV('explained')\"}";
+        String[] reader = createAuthorizationHeader("read", PASSWORD);
+
+        assertThat(https.post("/gremlin/explain", body, reader).statusCode()).isEqualTo(200);
+        assertThat(https.post("/gremlin/profile", body, reader).statusCode()).isEqualTo(403);
+        assertThat(https.postScript("g.inject(g.addV('explained').next()).explain()", reader)
+                        .statusCode())
+                .isEqualTo(403);
+        assertThat(https.postScript("g.V().label()", reader).body()).doesNotContain("explained");
+    }
 }

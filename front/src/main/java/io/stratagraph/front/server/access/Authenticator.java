@@ -6,9 +6,7 @@ import io.stratagraph.front.server.access.UserFile.User;
 import io.stratagraph.model.StratagraphException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
@@ -16,6 +14,7 @@ import java.util.HexFormat;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
@@ -37,28 +36,29 @@ public final class Authenticator implements AutoCloseable {
     private static final long RELOAD_PERIOD_SECONDS = 2;
 
     /** One version of the file and the verdicts reached under it. */
-    private record Users(
-            FileTime modifiedAt, Map<String, User> byName, Cache<String, CompletableFuture<Optional<Login>>> verdicts) {
-        static Users load(Path file) throws IOException {
-            return new Users(
-                    Files.getLastModifiedTime(file),
-                    UserFile.read(file),
-                    Caffeine.newBuilder().maximumSize(MAX_CACHED_VERDICTS).build());
+    private record Users(Map<String, User> byName, Cache<String, CompletableFuture<Optional<Login>>> verdicts) {
+        Users(Map<String, User> byName) {
+            this(byName, Caffeine.newBuilder().maximumSize(MAX_CACHED_VERDICTS).build());
         }
     }
 
     private final Path file;
     private final byte[] cacheSalt = new byte[32];
     private final Semaphore queueSlots = new Semaphore(MAX_QUEUED_VERIFICATIONS);
-    private final ScheduledExecutorService hasher = Executors.newSingleThreadScheduledExecutor(
+    private final ExecutorService hasher = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("authenticator").daemon().factory());
+
+    /** Has its own thread, so that a reload never waits behind queued passwords. */
+    private final ScheduledExecutorService reloader = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("user-file").daemon().factory());
+
     private volatile Users users;
 
     public Authenticator(Path file) throws IOException {
         this.file = file;
-        this.users = Users.load(file);
+        this.users = new Users(UserFile.read(file));
         new SecureRandom().nextBytes(cacheSalt);
-        hasher.scheduleWithFixedDelay(
+        reloader.scheduleWithFixedDelay(
                 this::reloadIfChanged, RELOAD_PERIOD_SECONDS, RELOAD_PERIOD_SECONDS, TimeUnit.SECONDS);
     }
 
@@ -111,8 +111,9 @@ public final class Authenticator implements AutoCloseable {
 
     void reloadIfChanged() {
         try {
-            if (!Files.getLastModifiedTime(file).equals(users.modifiedAt())) {
-                users = Users.load(file);
+            Map<String, User> byName = UserFile.read(file);
+            if (!byName.equals(users.byName())) {
+                users = new Users(byName);
                 LOG.info("Reloaded {} users from {}", users.byName().size(), file);
             }
         } catch (IOException e) {
@@ -123,5 +124,6 @@ public final class Authenticator implements AutoCloseable {
     @Override
     public void close() {
         hasher.shutdownNow();
+        reloader.shutdownNow();
     }
 }

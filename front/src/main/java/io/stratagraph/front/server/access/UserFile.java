@@ -2,15 +2,18 @@ package io.stratagraph.front.server.access;
 
 import io.stratagraph.runtime.disk.DurableFiles;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /** The users of a front server: a version line, then one {@code NAME:ROLE:HASH} line per user. */
@@ -50,6 +53,19 @@ public final class UserFile {
             }
         }
         return users;
+    }
+
+    /** Applies {@code edit} to the users, none if {@code file} is absent, under a lock that excludes other threads and processes. */
+    public static synchronized <R> R update(Path file, Function<Map<String, User>, R> edit) throws IOException {
+        Path target = Files.exists(file) ? file.toRealPath() : file;
+        try (FileChannel lockFile =
+                FileChannel.open(Path.of(target + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            lockFile.lock();
+            Map<String, User> users = Files.exists(target) ? read(target) : new LinkedHashMap<>();
+            R result = edit.apply(users);
+            write(target, users.values());
+            return result;
+        }
     }
 
     private static User parseLine(String line) {

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class AuthenticatorTest {
@@ -58,5 +61,32 @@ class AuthenticatorTest {
         assertThatThrownBy(() -> UserFile.read(file))
                 .hasMessageContaining("Line 2")
                 .hasMessageNotContaining("clear-text");
+    }
+
+    @Test
+    @Timeout(60)
+    void reloadsAFileWithAFixedTimeWhileTheHashingThreadIsBusy(@TempDir Path directory) throws Exception {
+        Path file = directory.resolve("users");
+        UserFile.write(file, List.of(new UserFile.User("ann", Role.WRITE, PasswordHash.create(ANN.password()))));
+        Path replacement = directory.resolve("replacement");
+        UserFile.write(replacement, List.of());
+        Files.setLastModifiedTime(replacement, Files.getLastModifiedTime(file));
+        CompletableFuture<Boolean> released = new CompletableFuture<>();
+        Thread testThread = Thread.currentThread();
+        try (Authenticator authenticator = new Authenticator(file)) {
+            Login login = authenticator.authenticate(ANN).join().orElseThrow();
+            var _ = authenticator
+                    .authenticate(new Credentials("ann", "guess"))
+                    .thenApply(_ -> Thread.currentThread().equals(testThread) || released.join());
+            Files.move(replacement, file, StandardCopyOption.ATOMIC_MOVE);
+            while (login.isValid()) {
+                Thread.sleep(50);
+            }
+            released.complete(true);
+
+            assertThat(authenticator.authenticate(ANN).join()).isEmpty();
+        } finally {
+            released.complete(true);
+        }
     }
 }
