@@ -25,6 +25,9 @@ final class RequestFrameDecoder extends WebSocket13FrameDecoder {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final int MASKED = 0x80;
 
+    /** That of one read from the socket. */
+    private static final int MAX_IDLE_CAPACITY = 64 << 10;
+
     /** The first two bytes and a 16-bit length, or those two and half of the masking key. */
     private static final int PREFIX_BYTES = 4;
 
@@ -42,6 +45,17 @@ final class RequestFrameDecoder extends WebSocket13FrameDecoder {
     RequestFrameDecoder(WebSocketDecoderConfig config, LongConsumer bufferListener) {
         super(config);
         this.bufferListener = bufferListener;
+    }
+
+    /** Netty keeps its input buffer at its largest capacity until it is empty, so the rest of a mostly read one is moved. */
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+        super.channelRead(context, message);
+        ByteBuf buffer = internalBuffer();
+        if (buffer.isReadable() && buffer.capacity() > Math.max(MAX_IDLE_CAPACITY, 2L * buffer.readableBytes())) {
+            super.channelRead(
+                    context, context.alloc().buffer(buffer.readableBytes()).writeBytes(buffer));
+        }
     }
 
     @Override

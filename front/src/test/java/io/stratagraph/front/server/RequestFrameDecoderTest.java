@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
@@ -43,6 +44,23 @@ class RequestFrameDecoderTest {
                     .as("seed=%d", seed)
                     .isEqualTo(decodeFrames(new WebSocket13FrameDecoder(CONFIG), stream.duplicate(), readSize));
         }
+    }
+
+    @Test
+    void releasesTheBufferOfALargeFrameWhileTheNextIsIncomplete() {
+        UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(false);
+        EmbeddedChannel channel = new EmbeddedChannel(new RequestFrameDecoder(CONFIG, _ -> {}));
+        channel.config().setAllocator(allocator);
+        ByteBuf stream =
+                allocator.buffer().writeShort(0x82FF).writeLong(1 << 20).writeZero(Integer.BYTES + (1 << 20));
+
+        channel.writeInbound(stream.writeShort(0x8282).writeInt(0).writeByte(1));
+        channel.<WebSocketFrame>readInbound().release();
+        assertThat(allocator.metric().usedHeapMemory()).isLessThan(1 << 10);
+
+        channel.writeInbound(Unpooled.buffer().writeByte(2));
+        assertThat(ByteBufUtil.hexDump(channel.<WebSocketFrame>readInbound().content()))
+                .isEqualTo("0102");
     }
 
     /** A few frames lack the mask bit, or have a longer length field than they need. */
