@@ -65,7 +65,10 @@ final class GraphBinaryEncoder extends GraphBinaryWriter {
         writeQualifiedValue(value);
     }
 
-    private void writeQualifiedValue(@Nullable Object value) throws IOException {
+    private void writeQualifiedValue(@Nullable Object result) throws IOException {
+        Object value = driver.language() == DriverProfile.Language.JAVASCRIPT
+                ? JavaScriptValues.toReadableValue(result)
+                : result;
         switch (value) {
             case null -> output.writeByte(DataType.UNSPECIFIED_NULL.getCode()).writeByte(ABSENT);
             case String text -> {

@@ -4,6 +4,7 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.value.Dates;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.temporal.ChronoUnit;
@@ -60,6 +61,7 @@ final class MapKeyCheck {
         return switch (key) {
             case Long number when driver.roundsLong(number) -> isBinary ? BigInteger.valueOf(number) : key.toString();
             case BigInteger number when isBinary -> number;
+            case BigDecimal _, Duration _ when isBinary -> key.toString();
             case BigInteger number when !DriverProfile.isSafeInteger(number) -> key.toString();
             case Number number -> toDouble(number, isBinary) + 0.0; // The sum turns -0.0 into 0.0.
             case UUID _, Character _ -> key.toString();

@@ -14,6 +14,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.sql.Timestamp;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
@@ -26,6 +27,9 @@ import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.Tree;
+import org.apache.tinkerpop.gremlin.process.traversal.util.DefaultTraversalMetrics;
+import org.apache.tinkerpop.gremlin.process.traversal.util.MutableMetrics;
 import org.apache.tinkerpop.gremlin.structure.Direction;
 import org.apache.tinkerpop.gremlin.structure.T;
 import org.apache.tinkerpop.gremlin.structure.Vertex;
@@ -209,5 +213,24 @@ class DriverValuesTest {
                 .isEqualTo(List.of(limit - 1, "9007199254740993"));
         assertThat(transferResult(Format.GRAPH_BINARY, JAVASCRIPT, List.of(limit - 1, limit + 1, Long.MIN_VALUE)))
                 .isEqualTo(List.of(limit - 1, BigInteger.valueOf(limit + 1), BigInteger.valueOf(Long.MIN_VALUE)));
+    }
+
+    @Test
+    void sendsJavaScriptOnlyGraphBinaryTypesThatItReads() throws IOException {
+        Tree<Object> tree = new Tree<>();
+        tree.put('a', new Tree<>());
+        Object profile = new DefaultTraversalMetrics(2_000_000, List.of(new MutableMetrics("1", "step")));
+
+        assertThat(transferResult(
+                        Format.GRAPH_BINARY,
+                        JAVASCRIPT,
+                        List.of(new BigDecimal("19.90"), Duration.ofSeconds(5), (byte) -5, tree)))
+                .isEqualTo(List.of("19.90", "PT5S", (short) -5, List.of(Map.of("key", "a", "value", List.of()))));
+        assertThat(transferResult(Format.GRAPH_BINARY, JAVASCRIPT, profile))
+                .isInstanceOf(Map.class)
+                .asString()
+                .contains("dur=2.0", "name=step");
+        Vertex vertex = (Vertex) transferResult(Format.GRAPH_BINARY, JAVASCRIPT, createVertex(BigDecimal.TEN));
+        assertThat(vertex.properties().next().value()).isEqualTo("10");
     }
 }

@@ -1,0 +1,68 @@
+package io.stratagraph.front.server.wire;
+
+import java.math.BigDecimal;
+import java.net.InetAddress;
+import java.time.OffsetDateTime;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalAmount;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.Tree;
+import org.apache.tinkerpop.gremlin.process.traversal.util.Metrics;
+import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalMetrics;
+import org.jspecify.annotations.Nullable;
+
+/** Replaces the GraphBinary types that the JavaScript driver lacks. It throws for one where no application can catch it. */
+final class JavaScriptValues {
+    private JavaScriptValues() {}
+
+    /** Converts {@code value} itself, and none of its parts. */
+    static @Nullable Object toReadableValue(@Nullable Object value) {
+        return switch (value) {
+            // The driver reads a byte as unsigned.
+            case Byte number -> number.shortValue();
+            case BigDecimal _, Character _, TemporalAmount _ -> value.toString();
+            case TemporalAccessor time when !(time instanceof OffsetDateTime) -> time.toString();
+            case InetAddress address -> address.getHostAddress();
+            case Class<?> type -> type.getName();
+            case Tree<?> tree ->
+                tree.entrySet().stream()
+                        .map(branch -> createBranch(branch.getKey(), branch.getValue()))
+                        .toList();
+            case TraversalMetrics profile ->
+                Map.of(
+                        "dur",
+                        toMillis(profile.getDuration(TimeUnit.NANOSECONDS)),
+                        "metrics",
+                        List.copyOf(profile.getMetrics()));
+            case Metrics step ->
+                Map.of(
+                        "id",
+                        step.getId(),
+                        "name",
+                        step.getName(),
+                        "dur",
+                        toMillis(step.getDuration(TimeUnit.NANOSECONDS)),
+                        "counts",
+                        step.getCounts(),
+                        "annotations",
+                        step.getAnnotations(),
+                        "metrics",
+                        List.copyOf(step.getNested()));
+            case null, default -> value;
+        };
+    }
+
+    private static Map<String, ?> createBranch(@Nullable Object key, Tree<?> subtree) {
+        Map<String, @Nullable Object> branch = new LinkedHashMap<>();
+        branch.put("key", key);
+        branch.put("value", subtree);
+        return branch;
+    }
+
+    private static double toMillis(long nanos) {
+        return nanos / 1e6;
+    }
+}
