@@ -46,6 +46,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     /** A WebSocket client that is never silent gets refusals for this long before its connection closes anyway. */
     private static final long MAX_REFUSAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** How long a draining WebSocket waits for the close of a session whose transaction has ended. */
+    private static final long SESSION_CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private static final long CLOSE_HANDSHAKE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final Channel channel;
@@ -68,6 +71,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private boolean flushScheduled;
     private long lastFlushNanos;
     private long lastReadNanos;
+    private long sessionCloseDeadlineNanos;
     private boolean isWebSocket;
     private boolean isDraining;
     private boolean hasSentClose;
@@ -83,6 +87,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
                 () -> abort(
                         ClientError.of(MemoryCharges.createPressureError("the output that the client has not read"))));
         this.lastReadNanos = lane.loop().getNanos();
+        this.sessionCloseDeadlineNanos = lastReadNanos;
         this.lastFlushNanos = lastReadNanos - MIN_FLUSH_INTERVAL_NANOS;
         channel.closeFuture().addListener(_ -> abortTransactions());
     }
@@ -187,6 +192,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         closeIfDrained(lane.loop().getNanos());
     }
 
+    /** Sets whether the driver's next request is the close of its session. Losing that terminates a JavaScript process. */
+    void setAwaitsSessionClose(boolean awaitsClose) {
+        sessionCloseDeadlineNanos = lane.loop().getNanos() + (awaitsClose ? SESSION_CLOSE_TIMEOUT_NANOS : 0);
+    }
+
+    boolean awaitsSessionClose() {
+        return lane.loop().getNanos() - sessionCloseDeadlineNanos < 0;
+    }
+
     boolean isDraining() {
         return isDraining;
     }
@@ -235,7 +249,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         boolean isDue = isWebSocket
                 ? idleNanos >= WEBSOCKET_IDLE_NANOS || nowNanos - drainStartNanos >= MAX_REFUSAL_NANOS
                 : idleNanos >= HTTP_IDLE_NANOS && !flushScheduled;
-        if (isDue && requestCount == 0 && !intake.isDecoding() && sessionUseCount.get() == 0 && channel.isWritable()) {
+        if (isDue
+                && !awaitsSessionClose()
+                && requestCount == 0
+                && !intake.isDecoding()
+                && sessionUseCount.get() == 0
+                && channel.isWritable()) {
             sendClose(WebSocketCloseStatus.ENDPOINT_UNAVAILABLE, RequestDispatcher.STOPPING);
             // Closing a socket with unread input resets it, which can discard responses that the client has yet to
             // read.

@@ -35,4 +35,9 @@ final class ForwardingResponder extends Responder {
     void sendError(ClientError error) {
         targetLoop.execute(() -> target.sendError(error));
     }
+
+    @Override
+    void markTransactionOpen() {
+        target.markTransactionOpen();
+    }
 }

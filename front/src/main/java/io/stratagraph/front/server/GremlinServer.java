@@ -126,6 +126,8 @@ public final class GremlinServer implements AutoCloseable {
      */
     public CompletableFuture<Void> drainConnections() {
         long startNanos = System.nanoTime();
+        // Idleness before /health has reported the stop says nothing about the load balancer.
+        lastAcceptNanos = startNanos;
         while (System.nanoTime() - lastAcceptNanos < ACCEPT_IDLE_TIME.toNanos()
                 && System.nanoTime() - startNanos < MAX_ACCEPT_TIME.toNanos()) {
             LockSupport.parkNanos(RequestTable.TICK_NANOS);

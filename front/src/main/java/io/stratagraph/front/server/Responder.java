@@ -34,6 +34,7 @@ abstract class Responder {
     private final UUID requestId;
     private final boolean asTraversers;
     private boolean sentPartial;
+    private volatile boolean leavesTransactionOpen;
 
     Responder(WireFormat format, DriverProfile driver, UUID requestId, boolean asTraversers) {
         this.driver = driver;
@@ -57,6 +58,15 @@ abstract class Responder {
     abstract void send(ByteBuf message);
 
     abstract void sendError(ClientError error);
+
+    /** Records that the request belongs to a transaction which a later request ends. Thread-safe. */
+    void markTransactionOpen() {
+        leavesTransactionOpen = true;
+    }
+
+    final boolean leavesTransactionOpen() {
+        return leavesTransactionOpen;
+    }
 
     final DriverProfile getDriver() {
         return driver;

@@ -370,6 +370,9 @@ final class Session {
                         .thenCompose(_ -> transactions.begin(GraphTransaction.Mode.INTERACTIVE, request.context()));
         return opened.thenCompose(current -> {
             transaction = current;
+            if (query.getTransactionEnd() == null) {
+                request.responder().markTransactionOpen();
+            }
             current.setContext(request.context());
             request.state().startAttempt(current, false);
             if (!query.hasStatements()) {
