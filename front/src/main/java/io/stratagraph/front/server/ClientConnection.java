@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     private static final long CLOSE_HANDSHAKE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    private final int id = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
     private final Channel channel;
     private final ServerLane lane;
     private final List<ServerLane> allLanes;
@@ -90,6 +92,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         this.sessionCloseDeadlineNanos = lastReadNanos;
         this.lastFlushNanos = lastReadNanos - MIN_FLUSH_INTERVAL_NANOS;
         channel.closeFuture().addListener(_ -> abortTransactions());
+    }
+
+    /** Returns a positive random number. */
+    int getId() {
+        return id;
     }
 
     ServerLane getLane() {

@@ -78,12 +78,14 @@ final class RequestCompiler {
 
     /** Returns whether the request begins a transaction if its session has none. Runs no stage. */
     boolean opensTransaction() {
-        if (query != null) {
-            return Session.opensTransaction(query);
-        }
+        boolean isManaged = Boolean.TRUE.equals(message.arguments().get(Tokens.ARGS_MANAGE_TRANSACTION));
         return switch (message.arguments().get(Tokens.ARGS_GREMLIN)) {
-            case Bytecode bytecode -> !bytecode.getStepInstructions().isEmpty();
-            case String script -> script.stripLeading().startsWith("g.tx().begin()");
+            case Bytecode bytecode ->
+                !isManaged && !bytecode.getStepInstructions().isEmpty();
+            case String script ->
+                query != null
+                        ? query.beginsTransaction()
+                        : script.stripLeading().startsWith("g.tx().begin()");
             case null, default -> false;
         };
     }

@@ -288,7 +288,9 @@ public final class RequestDispatcher {
                     // task of the loop.
                     CompletableFuture<Void> submitted = session == null
                             ? null
-                            : sessions.activateSession(session).submit(request, login, connection);
+                            : sessions.activateSession(session)
+                                    .submit(new SessionRequest(
+                                            request, login, connection, compiler.opensTransaction()));
                     request.context().reserveMemory(MemoryCharges.computeRequestCharge(memory, message.byteCount()));
                     return submitted == null ? executor.runAlone(request) : submitted;
                 })

@@ -31,8 +31,9 @@ import org.jspecify.annotations.Nullable;
  * The requests that one user sends with one session id, which run in order, and their {@code g.tx()} transaction. They
  * may arrive over any connections of this front server. Confined to the loop of its {@link SessionTable}.
  *
- * <p>Bytecode opens a transaction implicitly; a script opens one with {@code g.tx().begin()} and otherwise commits by
- * itself. A request that fails or is refused ends the transaction, and every later one fails until a rollback or a
+ * <p>Bytecode opens a transaction implicitly, unless it has {@code manageTransaction}; a script opens one with
+ * {@code g.tx().begin()}. Any other request outside a transaction commits by itself.
+ * A request that fails or is refused ends the transaction, and every later one fails until a rollback or a
  * begin, so its partial writes cannot be committed.
  *
  * <p>Drivers reconnect silently and pool connections, so other front servers can get requests of the same session. The
@@ -52,6 +53,7 @@ final class Session {
     private final MemoryPool memory;
     private final SessionClaim claim;
     private final AutocommitMarker autocommitMarker;
+    private final RollbackFence rollbackFence;
     private final Consumer<Session> idleListener;
 
     /** Has each connection that carried a request in progress or of the open transaction. */
@@ -74,6 +76,12 @@ final class Session {
     /** The login of the request that began {@link #transaction}. */
     private Login owner = Login.UNRESTRICTED;
 
+    /** Whether a script has run {@code g.tx().begin()} for the current or the last transaction. */
+    private boolean isBegunByScript;
+
+    /** Whether the client must know that it has to commit {@link #transaction}, because it has begun it or written in it. */
+    private boolean awaitsCommit;
+
     /** The last task of {@link #recordRefusal}, which consecutive refusals share. */
     private CompletableFuture<Void> lastRefusal = CompletableFuture.completedFuture(null);
 
@@ -88,6 +96,7 @@ final class Session {
             LongSupplier wallClockMillis,
             Consumer<Session> idleListener) {
         this.autocommitMarker = new AutocommitMarker(key, transactions, wallClockMillis);
+        this.rollbackFence = new RollbackFence(key, transactions);
         this.memory = memory;
         this.transactions = transactions;
         this.loop = transactions.getLoop();
@@ -105,7 +114,9 @@ final class Session {
         return failure != null;
     }
 
-    CompletableFuture<Void> submit(QueryRequest request, Login login, ClientConnection connection) {
+    CompletableFuture<Void> submit(SessionRequest submitted) {
+        QueryRequest request = submitted.request();
+        ClientConnection connection = submitted.connection();
         boolean isNewConnection = !closeListeners.containsKey(connection);
         if (isNewConnection) {
             closeListeners.put(connection, connection.addCloseListener(loop, () -> handleConnectionClose(connection)));
@@ -126,7 +137,7 @@ final class Session {
                             && request.query().beginsTransaction()) {
                         throw failTransaction(ErrorCode.RETRYABLE, "another connection began it again");
                     }
-                    return runRequest(request, login);
+                    return runRequest(submitted);
                 })
                 .whenComplete((_, _) -> errorBarrier.complete(null));
     }
@@ -220,7 +231,8 @@ final class Session {
         }
     }
 
-    private CompletableFuture<Void> runRequest(QueryRequest request, Login login) {
+    private CompletableFuture<Void> runRequest(SessionRequest submitted) {
+        QueryRequest request = submitted.request();
         Query query = request.query();
         boolean onlyEnds = !query.hasStatements()
                 && !query.beginsTransaction()
@@ -229,17 +241,17 @@ final class Session {
             return executor.runAlone(request);
         }
         if (onlyEnds && query.getTransactionEnd() == TransactionControl.ROLLBACK) {
-            return rollBack(request);
+            return rollBack(submitted).thenRun(() -> executor.sendResults(request, List.of()));
         }
-        boolean usesTransaction = transaction != null || opensTransaction(query);
-        boolean needsClaim = opensTransaction(query) || (failure != null && query.hasStatements());
-        return Futures.callSafely(() -> checkRequest(request))
+        boolean usesTransaction = transaction != null || submitted.opensTransaction();
+        boolean needsClaim = submitted.opensTransaction() || (failure != null && query.hasStatements());
+        return Futures.callSafely(() -> checkRequest(submitted))
                 .exceptionallyCompose(
                         error -> abortClaim(needsClaim).thenCompose(_ -> CompletableFuture.failedFuture(error)))
                 .thenCompose(_ -> {
                     // No other front server can commit a transaction of this request.
                     request.state().errorBarrier.complete(null);
-                    return runStatements(request, login);
+                    return runStatements(submitted);
                 })
                 .whenComplete((_, error) -> {
                     if (error != null) {
@@ -254,7 +266,8 @@ final class Session {
                 });
     }
 
-    private CompletableFuture<Void> checkRequest(QueryRequest request) {
+    private CompletableFuture<Void> checkRequest(SessionRequest submitted) {
+        QueryRequest request = submitted.request();
         request.context().throwIfCancelled();
         if (failure != null && !request.query().beginsTransaction()) {
             throw failure;
@@ -262,7 +275,7 @@ final class Session {
         if (transaction != null && !owner.isValid()) {
             throw new AccessRevokedException();
         }
-        return checkClaim(request);
+        return checkClaim(submitted);
     }
 
     private void recordFailure(ErrorCode code, boolean usesTransaction) {
@@ -282,14 +295,11 @@ final class Session {
                 .handle((_, _) -> null);
     }
 
-    static boolean opensTransaction(Query query) {
-        return query.beginsTransaction() || (!query.isScript() && query.hasStatements());
-    }
-
     /** Verifies that {@code request} belongs to no transaction elsewhere, and stores a token if it opens one. */
-    private CompletableFuture<Void> checkClaim(QueryRequest request) {
+    private CompletableFuture<Void> checkClaim(SessionRequest submitted) {
+        QueryRequest request = submitted.request();
         Query query = request.query();
-        long newToken = opensTransaction(query) ? loop.getRandom().nextLong(1, Long.MAX_VALUE) : SessionClaim.NONE;
+        long newToken = submitted.opensTransaction() ? loop.getRandom().nextLong(1, Long.MAX_VALUE) : SessionClaim.NONE;
         LongUnaryOperator update = stored -> {
             if (isOpenTransaction(stored)) {
                 return stored;
@@ -330,9 +340,11 @@ final class Session {
         });
     }
 
-    private CompletableFuture<Void> rollBack(QueryRequest request) {
+    private CompletableFuture<Void> rollBack(SessionRequest submitted) {
+        QueryRequest request = submitted.request();
         failTransaction(ErrorCode.RETRYABLE, "its rollback did not finish");
-        return convertClaimError(claim.getAndUpdate(request.deadlineNanos(), _ -> SessionClaim.NONE))
+        return convertClaimError(fenceDelayedScripts(submitted)
+                        .thenCompose(_ -> claim.getAndUpdate(request.deadlineNanos(), _ -> SessionClaim.NONE)))
                 .thenCompose(_ -> updateAutocommitMarker(request, false))
                 .thenAccept(hasCommittedAlone -> {
                     failure = null;
@@ -342,32 +354,72 @@ final class Session {
                         throw StratagraphException.invalidRequest(
                                 "nothing was rolled back: each script of a session commits by itself unless it follows g.tx().begin()");
                     }
-                    executor.sendResults(request, List.of());
                 });
+    }
+
+    /** Delayed bytecode needs no fence, since it only opens a transaction that nobody commits. */
+    private CompletableFuture<?> fenceDelayedScripts(SessionRequest rollback) {
+        if (!isBegunByScript && !rollback.request().query().isScript()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        long deadlineNanos = rollback.request().deadlineNanos();
+        return claim.getAndUpdate(deadlineNanos, LongUnaryOperator.identity())
+                .thenCompose(stored -> stored == SessionClaim.NONE
+                        ? CompletableFuture.completedFuture(stored)
+                        : rollbackFence.recordRollback(rollback.connection().getId(), deadlineNanos));
     }
 
     private CompletableFuture<Boolean> updateAutocommitMarker(QueryRequest request, boolean isSet) {
         return convertClaimError(autocommitMarker.getAndSet(isSet, request.deadlineNanos()));
     }
 
-    private CompletableFuture<Void> runStatements(QueryRequest request, Login login) {
+    private CompletableFuture<Void> runWithoutTransaction(SessionRequest submitted) {
+        QueryRequest request = submitted.request();
         Query query = request.query();
-        if (transaction == null && !opensTransaction(query)) {
-            boolean hasEnd = query.getTransactionEnd() != null;
-            return hasEnd || (query.isMutating() && !query.isExplanation())
-                    ? updateAutocommitMarker(request, !hasEnd).thenCompose(_ -> executor.runAlone(request))
+        boolean hasEnd = query.getTransactionEnd() != null;
+        if (!query.isMutating() || query.isExplanation()) {
+            return hasEnd
+                    ? updateAutocommitMarker(request, false).thenCompose(_ -> executor.runAlone(request))
                     : executor.runAlone(request);
+        }
+        return convertClaimError(rollbackFence.tryAdmitWrite(
+                        query, submitted.connection().getId(), request.deadlineNanos()))
+                .thenCompose(isAdmitted -> {
+                    if (!isAdmitted) {
+                        throw StratagraphException.retryable(
+                                "the write may belong to a transaction that another connection has rolled back; if it does not, send it again");
+                    }
+                    return updateAutocommitMarker(request, !hasEnd);
+                })
+                .thenCompose(_ -> executor.runAlone(request));
+    }
+
+    private CompletableFuture<Void> runStatements(SessionRequest submitted) {
+        QueryRequest request = submitted.request();
+        Query query = request.query();
+        if (transaction == null && !submitted.opensTransaction()) {
+            return runWithoutTransaction(submitted);
         }
         if (request.options().idempotencyKey() != null) {
             throw StratagraphException.invalidRequest("idempotencyKey is not supported inside g.tx()");
         }
         if (transaction == null) {
-            owner = login;
+            owner = submitted.login();
+            isBegunByScript = false;
+            awaitsCommit = false;
         }
-        CompletableFuture<GraphTransaction> opened = transaction != null
+        isBegunByScript |= query.beginsTransaction();
+        awaitsCommit |= query.beginsTransaction() || (submitted.opensTransaction() && query.isMutating());
+        if (query.isMutating() && !awaitsCommit && query.getTransactionEnd() == null) {
+            throw StratagraphException.invalidRequest(
+                    "the script cannot commit by itself, because bytecode has opened a transaction in its session; end that with g.tx().commit() first, or join it with g.tx().begin()");
+        }
+        CompletableFuture<?> markerUpdate = query.beginsTransaction()
+                ? updateAutocommitMarker(request, false)
+                : CompletableFuture.completedFuture(null);
+        CompletableFuture<GraphTransaction> opened = markerUpdate.thenCompose(_ -> transaction != null
                 ? CompletableFuture.completedFuture(transaction)
-                : updateAutocommitMarker(request, false)
-                        .thenCompose(_ -> transactions.begin(GraphTransaction.Mode.INTERACTIVE, request.context()));
+                : transactions.begin(GraphTransaction.Mode.INTERACTIVE, request.context()));
         return opened.thenCompose(current -> {
             transaction = current;
             if (query.getTransactionEnd() == null) {
@@ -376,22 +428,25 @@ final class Session {
             current.setContext(request.context());
             request.state().startAttempt(current, false);
             if (!query.hasStatements()) {
-                return endTransaction(current, request).thenRun(() -> executor.sendResults(request, List.of()));
+                return endTransaction(current, submitted).thenRun(() -> executor.sendResults(request, List.of()));
             }
             return executor.runInTransaction(request, current, query.getTransactionEnd() == null)
-                    .thenCompose(results -> endTransaction(current, request).thenRun(results::sendHeldMessages));
+                    .thenCompose(results -> endTransaction(current, submitted).thenRun(results::sendHeldMessages));
         });
     }
 
-    private CompletableFuture<?> endTransaction(GraphTransaction current, QueryRequest request) {
+    private CompletableFuture<?> endTransaction(GraphTransaction current, SessionRequest submitted) {
+        QueryRequest request = submitted.request();
         TransactionControl end = request.query().getTransactionEnd();
         if (end == TransactionControl.COMMIT) {
             request.state().startCommit();
             transaction = null;
-            return claim.commitAndRelease(current, token);
+            // A marker that stays only makes the next rollback fail.
+            return claim.commitAndRelease(current, token)
+                    .thenCompose(_ -> updateAutocommitMarker(request, false).exceptionally(_ -> false));
         }
         if (end == TransactionControl.ROLLBACK) {
-            return claim.release(token, request.deadlineNanos()).thenRun(this::discardTransaction);
+            return rollBack(submitted);
         }
         return CompletableFuture.completedFuture(null);
     }

@@ -29,6 +29,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.Order;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
 import org.apache.tinkerpop.gremlin.structure.Direction;
 import org.apache.tinkerpop.gremlin.structure.T;
 import org.apache.tinkerpop.gremlin.structure.Transaction;
@@ -592,5 +593,96 @@ class TransactionSessionTest {
             assertThat(first.submit(sessionId + round, COMMIT)).startsWith("RETRYABLE: ");
         }
         assertThat(readWrittenNumbers()).isEmpty();
+    }
+
+    @Test
+    void commitsEachBytecodeWriteOfAManagedSession() {
+        Client session = cluster.openDriver(0).connect(sessionId, true);
+        traversal()
+                .with(DriverRemoteConnection.using(session))
+                .addV(sessionId)
+                .property("number", 1)
+                .iterate();
+
+        assertThat(readWrittenNumbers()).containsExactly(1);
+    }
+
+    @Test
+    void neitherDefersNorForgetsAScriptsWriteAfterABytecodeRead() throws Exception {
+        WebSocketProbe probe = openProbe(0, DOTNET);
+        Bytecode read = g.V(1).asAdmin().getBytecode();
+        assertThat(probe.submit(sessionId, "g.addV()")).isEqualTo(OK);
+        assertThat(probe.submit(sessionId, read)).isEqualTo(OK);
+        assertThat(probe.submit(sessionId, "g.addV()"))
+                .startsWith("INVALID_REQUEST: the script cannot commit by itself");
+        assertThat(probe.submit(sessionId, ROLLBACK)).startsWith("INVALID_REQUEST: nothing was rolled back");
+
+        for (Object request : List.of("g.addV()", read, COMMIT, ROLLBACK, read, "g.tx().begin(); g.addV()", ROLLBACK)) {
+            assertThat(probe.submit(sessionId, request)).isEqualTo(OK);
+        }
+    }
+
+    @Test
+    void commitsNoScriptThatARollbackMayHaveOvertaken() throws Exception {
+        WebSocketProbe first = openProbe(0, DOTNET);
+        WebSocketProbe delayed = openProbe(1, DOTNET);
+        String write = "g.addV('%s').property('number', %d)";
+        for (String script : List.of(
+                "g.tx().begin()", write.formatted(sessionId, 1), "g.tx().rollback()", write.formatted(sessionId, 2))) {
+            assertThat(first.submit(sessionId, script)).isEqualTo(OK);
+        }
+
+        assertThat(delayed.submit(sessionId, write.formatted(sessionId, 3))).startsWith("RETRYABLE: ");
+        assertThat(delayed.submit(sessionId, write.formatted(sessionId, 4))).startsWith("RETRYABLE: ");
+        assertThat(delayed.submit(sessionId, write.formatted(sessionId, 4))).isEqualTo(OK);
+        assertThat(delayed.submit(sessionId, write.formatted(sessionId, 5))).isEqualTo(OK);
+        assertThat(readWrittenNumbers()).containsExactlyInAnyOrder(2, 4, 5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {PYTHON, "Gremlin-Javascript.3.8.1"})
+    void refusesAnOptionThatTheDriverSharesWithOtherRequests(String userAgent) throws Exception {
+        for (String name : List.of("idempotencyKey", "isolation")) {
+            assertThat(postWriteWithOptions(userAgent, "userAgent", name).body())
+                    .contains("with_('%s') must be the first option".formatted(name));
+            assertThat(postWriteWithOptions(userAgent, name, "userAgent").statusCode())
+                    .isEqualTo(200);
+        }
+    }
+
+    /** The Java driver would not keep the order of the options. */
+    private HttpResponse<String> postWriteWithOptions(String userAgent, String firstName, String secondName)
+            throws Exception {
+        String message = """
+                {"requestId": "%s", "op": "bytecode", "args": {"gremlin": {"@type": "g:Bytecode", "@value": {
+                  "source": [["withStrategies", {"@type": "g:OptionsStrategy", "@value": {"%s": "snapshot", "%s": "snapshot"}}]],
+                  "step": [["addV"]]}}}}""".formatted(UUID.randomUUID(), firstName, secondName);
+        return HttpProbe.of(cluster.getEndpoint(0))
+                .post(
+                        "/gremlin",
+                        message,
+                        "Content-Type",
+                        "application/vnd.gremlin-v3.0+json",
+                        "User-Agent",
+                        userAgent);
+    }
+
+    @Test
+    void refusesTheMapsThatJavaScriptSendsForASetOrALong() throws Exception {
+        WebSocketProbe probe = openProbe(0, "Node.js/22");
+        Map<Object, Object> longMap = Map.of("value", "9007199254740993");
+        for (Traversal<?, ?> refused : List.<Traversal<?, ?>>of(
+                g.V().has("name", P.without(List.of(Map.of()))),
+                g.V().not(__.hasId(P.eq(longMap))),
+                g.addV().property("at", longMap),
+                g.mergeV(Map.of("at", longMap)))) {
+            assertThat(probe.submit(
+                            UUID.randomUUID().toString(), refused.asAdmin().getBytecode()))
+                    .startsWith("INVALID_REQUEST: the JavaScript driver sends");
+        }
+        assertThat(probe.submit(
+                        sessionId,
+                        g.mergeV(longMap).constant(Map.of()).asAdmin().getBytecode()))
+                .isEqualTo(OK);
     }
 }
