@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.stratagraph.front.query.Query;
 import io.stratagraph.front.server.access.Login;
 import io.stratagraph.front.server.access.Role;
+import io.stratagraph.front.server.wire.DriverArgumentCheck;
 import io.stratagraph.front.server.wire.DriverProfile;
 import io.stratagraph.front.server.wire.GraphSonFormat;
 import io.stratagraph.front.server.wire.PlanTextFormat;
@@ -278,7 +279,8 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
             checkNoKeyOutsideBody();
             WireFormat messageFormat = HttpRequestReader.findMessageFormat(request);
             if (messageFormat != null) {
-                return messageFormat.decodeRequest(sliceMessage(request.content()));
+                return DriverArgumentCheck.checkRequest(
+                        messageFormat.decodeRequest(sliceMessage(request.content())), messageFormat, identifyDriver());
             }
             Map<?, ?> arguments = GraphSonFormat.decodeHttpArguments(request.content());
             return new WireRequest(

@@ -22,6 +22,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import io.stratagraph.front.query.QueryLimits;
 import io.stratagraph.front.server.access.Login;
+import io.stratagraph.front.server.wire.DriverArgumentCheck;
 import io.stratagraph.front.server.wire.DriverProfile;
 import io.stratagraph.front.server.wire.GraphSonFormat;
 import io.stratagraph.front.server.wire.RequestHeader;
@@ -144,7 +145,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
                 .getIntake()
                 .addMessage(
                         message,
-                        () -> format.decodeRequest(message),
+                        () -> DriverArgumentCheck.checkRequest(format.decodeRequest(message), format, driver),
                         request -> dispatchRequest(context, format, request, text),
                         failure -> {
                             if (failure instanceof StratagraphException) {

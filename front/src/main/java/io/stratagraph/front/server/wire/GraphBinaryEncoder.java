@@ -1,8 +1,10 @@
 package io.stratagraph.front.server.wire;
 
 import io.netty.buffer.ByteBuf;
+import io.stratagraph.model.StratagraphException;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.OffsetDateTime;
 import java.util.List;
@@ -28,6 +30,9 @@ final class GraphBinaryEncoder extends GraphBinaryWriter {
 
     private final ByteBuf output;
     private final DriverProfile driver;
+
+    /** Where the first binary value for the JavaScript driver ends. That driver throws if any byte follows it. */
+    private int binaryEndIndex = Integer.MAX_VALUE;
 
     GraphBinaryEncoder(ByteBuf output, DriverProfile driver) {
         this.driver = driver;
@@ -57,6 +62,10 @@ final class GraphBinaryEncoder extends GraphBinaryWriter {
                 writeHeader(DataType.TRAVERSER).writeLong(result instanceof Traverser<?> bulked ? bulked.bulk() : 1);
             }
             writeQualifiedValue(resultsAsStrings ? String.valueOf(value) : value);
+        }
+        if (output.writerIndex() > binaryEndIndex) {
+            throw StratagraphException.invalidRequest(
+                    "over GraphBinary, the JavaScript driver reads a binary value only as the last of a response; request it alone with values(key), leave it out, or use GraphSON");
         }
     }
 
@@ -96,6 +105,11 @@ final class GraphBinaryEncoder extends GraphBinaryWriter {
                 }
             }
             case OffsetDateTime date when !driver.readsOffsetDateTime() -> writeQualifiedValue(WireDates.toDate(date));
+            case ByteBuffer bytes
+            when driver.language() == DriverProfile.Language.JAVASCRIPT -> {
+                super.write(bytes, BUFFER_FACTORY.create(output));
+                binaryEndIndex = Math.min(binaryEndIndex, output.writerIndex());
+            }
             case UnreadableValue unreadable -> {
                 writeHeader(DataType.DIRECTION);
                 writeQualifiedValue(unreadable.text());

@@ -233,4 +233,13 @@ class DriverValuesTest {
         Vertex vertex = (Vertex) transferResult(Format.GRAPH_BINARY, JAVASCRIPT, createVertex(BigDecimal.TEN));
         assertThat(vertex.properties().next().value()).isEqualTo("10");
     }
+
+    @Test
+    void sendsJavaScriptABinaryValueOnlyAtTheEndOfAResponse() throws IOException {
+        ByteBuffer bytes = ByteBuffer.wrap(new byte[] {1, 2});
+
+        assertThat(transferResult(Format.GRAPH_BINARY, JAVASCRIPT, bytes)).isEqualTo(bytes);
+        assertThatThrownBy(() -> transferResult(Format.GRAPH_BINARY, JAVASCRIPT, createVertex(bytes)))
+                .hasMessageStartingWith("INVALID_REQUEST: over GraphBinary");
+    }
 }
