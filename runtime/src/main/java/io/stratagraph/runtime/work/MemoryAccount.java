@@ -12,7 +12,11 @@ public final class MemoryAccount implements AutoCloseable {
     private long reservedBytes;
 
     private boolean isClosed;
-    int poolIndex;
+
+    /** The account's sort key in its pool. {@code listedBytes} is 0 while it is not listed there. */
+    long listedBytes;
+
+    long listingNumber;
 
     MemoryAccount(MemoryPool pool, @Nullable Runnable evictionHandler) {
         this.pool = pool;

@@ -1,8 +1,9 @@
 package io.stratagraph.runtime.work;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +27,13 @@ public final class MemoryPool {
     /** At most {@code max(0, reservedBytes - ownBytes)} between reservations. */
     private long borrowedBytes;
 
-    /** The accounts with {@code reservedBytes > maxUnlistedBytes}; each knows its index. */
-    private final List<MemoryAccount> accounts = new ArrayList<>();
+    /** The evictable accounts with {@code reservedBytes > maxUnlistedBytes}. The largest is first; of equal ones, the last to change. */
+    private final NavigableSet<MemoryAccount> accounts =
+            new TreeSet<>(Comparator.<MemoryAccount>comparingLong(account -> account.listedBytes)
+                    .thenComparingLong(account -> account.listingNumber)
+                    .reversed());
+
+    private long listingCount;
 
     /** The sum over all accounts. It exceeds {@code ownBytes + borrowedBytes} only by {@link MemoryAccount#forceReserve}. */
     private long reservedBytes;
@@ -76,10 +82,7 @@ public final class MemoryPool {
     /** Evicts accounts that are larger than {@code requester} would be until {@code byteCount} is free, if that is possible. */
     boolean tryFreeBytes(MemoryAccount requester, long byteCount) {
         while (!tryEnsureCapacity(byteCount)) {
-            MemoryAccount largest = accounts.stream()
-                    .filter(MemoryAccount::isEvictable)
-                    .max(Comparator.comparingLong(MemoryAccount::getReservedBytes))
-                    .orElse(requester);
+            MemoryAccount largest = accounts.isEmpty() ? requester : accounts.first();
             if (largest.getReservedBytes() - requester.getReservedBytes() <= byteCount) {
                 return false;
             }
@@ -106,16 +109,14 @@ public final class MemoryPool {
             borrowedBytes -= surplusBytes;
             shared.returnBytes(surplusBytes);
         }
-        boolean wasListed = account.getReservedBytes() - deltaBytes > maxUnlistedBytes;
-        boolean isListed = account.getReservedBytes() > maxUnlistedBytes;
-        if (isListed && !wasListed) {
-            account.poolIndex = accounts.size();
+        if (account.listedBytes > 0) {
+            accounts.remove(account);
+            account.listedBytes = 0;
+        }
+        if (account.isEvictable() && account.getReservedBytes() > maxUnlistedBytes) {
+            account.listedBytes = account.getReservedBytes();
+            account.listingNumber = listingCount++;
             accounts.add(account);
-        } else if (wasListed && !isListed) {
-            MemoryAccount last = accounts.getLast();
-            last.poolIndex = account.poolIndex;
-            accounts.set(account.poolIndex, last);
-            accounts.removeLast();
         }
     }
 }

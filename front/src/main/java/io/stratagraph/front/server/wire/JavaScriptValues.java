@@ -23,7 +23,7 @@ final class JavaScriptValues {
         return switch (value) {
             // The driver reads a byte as unsigned.
             case Byte number -> number.shortValue();
-            case BigDecimal _, Character _, TemporalAmount _ -> value.toString();
+            case BigDecimal _, Character _, TemporalAmount _ -> String.valueOf(value);
             case TemporalAccessor time when !(time instanceof OffsetDateTime) -> time.toString();
             case InetAddress address -> address.getHostAddress();
             case Class<?> type -> type.getName();
