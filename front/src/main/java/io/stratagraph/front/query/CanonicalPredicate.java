@@ -12,13 +12,14 @@ import org.apache.tinkerpop.gremlin.process.traversal.CompareType;
 import org.apache.tinkerpop.gremlin.process.traversal.Contains;
 import org.apache.tinkerpop.gremlin.process.traversal.NotP;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
+import org.apache.tinkerpop.gremlin.process.traversal.Text;
 import org.apache.tinkerpop.gremlin.process.traversal.util.AndP;
 import org.apache.tinkerpop.gremlin.process.traversal.util.ConnectiveP;
 import org.apache.tinkerpop.gremlin.process.traversal.util.OrP;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A comparison, membership test or type test with the meaning that {@link GremlinValues} gives it. It keeps TinkerPop's
+ * A comparison, or a membership, type or text test, with the meaning that {@link GremlinValues} gives it. It keeps TinkerPop's
  * operator and the operand as written, so code that inspects predicates need not know this class.
  */
 public final class CanonicalPredicate extends P<Object> {
@@ -42,7 +43,7 @@ public final class CanonicalPredicate extends P<Object> {
             case NotP<?> negation -> convert(negation.negate()).negate();
             default ->
                 switch ((Object) predicate.getBiPredicate()) {
-                    case Compare _, Contains _, CompareType _ -> new CanonicalPredicate((P<Object>) predicate);
+                    case Compare _, Contains _, CompareType _, Text _ -> new CanonicalPredicate((P<Object>) predicate);
                     default -> (P<Object>) predicate;
                 };
         };
@@ -63,8 +64,16 @@ public final class CanonicalPredicate extends P<Object> {
         if ((Object) biPredicate instanceof Contains membership) {
             return GremlinValues.isWithin(value, (Collection<?>) operand) == (membership == Contains.within);
         }
+        if ((Object) biPredicate instanceof Text) {
+            // TinkerPop's test throws for other types, which would make the outcome depend on the order of filters.
+            return isTextOrNull(value) && isTextOrNull(operand) && biPredicate.test(value, operand);
+        }
         return biPredicate.test(value, operand)
                 || (value instanceof Date && biPredicate.test(Dates.toOffsetDateTime(value), operand));
+    }
+
+    private static boolean isTextOrNull(@Nullable Object value) {
+        return value == null || value instanceof String;
     }
 
     /** {@code where()} calls this per traverser. The superclass would expand every bulk of an {@code aggregate()}. */
