@@ -111,8 +111,10 @@ public final class TransactionGraph implements Graph {
         if (request.queries().size() == 1) {
             return (Iterator<E>) adjacency.getAdjacent(source, request.queries().getFirst(), request);
         }
+        // Both lists open now, so that the second does not include the edges that are added for the results of the first.
         return IteratorUtils.flatMap(
-                request.queries().iterator(), query -> (Iterator<E>) adjacency.getAdjacent(source, query, request));
+                request.queries().stream().map(query -> (Iterator<E>) adjacency.getAdjacent(source, query, request)).toList().iterator(),
+                adjacent -> adjacent);
     }
 
     public long countAdjacent(Vertex vertex, AdjacencyRequest request) {
