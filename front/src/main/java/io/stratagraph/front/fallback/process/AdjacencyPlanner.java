@@ -60,9 +60,11 @@ final class AdjacencyPlanner {
 
     private final VertexStep<?> step;
     private final boolean mayCount;
+ private final boolean isMutating;
 
     /** Creates a planner; {@code mayCount} says whether traversers can carry a count in their bulk. */
-    AdjacencyPlanner(VertexStep<?> step, boolean mayCount) {
+    AdjacencyPlanner(VertexStep<?> step, boolean mayCount, boolean isMutating) {
+ this.isMutating = isMutating;
         this.step = step;
         this.mayCount = mayCount;
     }
@@ -112,8 +114,8 @@ final class AdjacencyPlanner {
     }
 
     /** Appends the nodes of the {@link Selection} at {@code first} to {@code plan}, and returns the step after it. */
-    private static Step<?, ?> addRun(Step<?, ?> first, List<PlanNode> plan) {
-        Selection selection = new Selection(first);
+    private Step<?, ?> addRun(Step<?, ?> first, List<PlanNode> plan) {
+        Selection selection = new Selection(first, isMutating);
         Conditions conditions = Conditions.translate(selection.containers);
         ElementId id = conditions.getRequiredId();
         ElementFilter filter = ElementFilter.ofPushdown(conditions.labels(), conditions.filters())
@@ -145,7 +147,7 @@ final class AdjacencyPlanner {
     }
 
     /** Like {@link #addRun} for the selection after {@code first}, if that moves from an edge to one of its vertices. */
-    private static Step<?, ?> addEndpointRun(Step<?, ?> first, List<PlanNode> plan) {
+    private Step<?, ?> addEndpointRun(Step<?, ?> first, List<PlanNode> plan) {
         if (first instanceof EdgeOtherVertexStep) {
             plan.add(new Endpoint(null));
         } else if (first instanceof EdgeVertexStep endpoint && endpoint.getDirection() != Direction.BOTH) {

@@ -35,11 +35,11 @@ final class SearchStep<S, E extends Element> extends GraphStep<S, E> {
     private final @Nullable PropertyOrder order;
     private final int limit;
 
-    SearchStep(GraphStep<S, E> original, TransactionGraph graph) {
+    SearchStep(GraphStep<S, E> original, TransactionGraph graph, boolean isMutating) {
         super(original.getTraversal(), original.getReturnClass(), original.isStartStep());
         this.ids = original.getIds();
         this.graph = graph;
-        Selection selection = new Selection(original.getNextStep());
+        Selection selection = new Selection(original.getNextStep(), isMutating);
         if (original.isStartStep()) {
             selection.addMatchConditions();
         }

@@ -13,6 +13,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.step.TraversalParent;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.AndStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.ConnectiveStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.DedupGlobalStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.FilterStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.HasStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.IsStep;
@@ -25,9 +26,11 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.filter.WhereTraversal
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.EdgeVertexStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.MapStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.MatchStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.NoOpBarrierStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.OrderGlobalStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.PropertiesStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.VertexStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.IdentityStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.EmptyStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.HasContainer;
 import org.apache.tinkerpop.gremlin.process.traversal.util.OrP;
@@ -49,11 +52,24 @@ final class Selection {
     final List<Step<?, ?>> sorts = new ArrayList<>();
     private Step<?, ?> nextStep;
 
-    /** Analyzes the longest run that begins with {@code first}. */
+    /** Analyzes the longest run that begins with {@code first}, in a condition or where no write runs between two of its results. */
     Selection(Step<?, ?> first) {
-        nextStep = StepPatterns.skipBarriers(first);
-        while (addStep(nextStep)) {
-            nextStep = StepPatterns.skipBarriers(nextStep.getNextStep());
+        this(first, false);
+    }
+
+    /**
+     * Analyzes the longest run that begins with {@code first}.
+     *
+     * @param isMutating whether the query writes. A barrier, a sort or {@code dedup()} then determines which writes a later filter
+     *     sees, and so ends the run.
+     */
+    Selection(Step<?, ?> first, boolean isMutating) {
+        for (nextStep = first; !(isMutating && !sorts.isEmpty()); nextStep = nextStep.getNextStep()) {
+            boolean isBarrier = nextStep instanceof NoOpBarrierStep;
+            if ((isMutating && (isBarrier || nextStep instanceof DedupGlobalStep))
+                    || !(isBarrier || nextStep instanceof IdentityStep || addStep(nextStep))) {
+                break;
+            }
         }
     }
 

@@ -66,7 +66,8 @@ public final class StorageStrategy extends AbstractTraversalStrategy<TraversalSt
         TraversalHelper.applyTraversalRecursively(CountLimiter::limitFinalCount, root);
         boolean hasBulk = BulkingStrategy.hasRequirement(root, TraverserRequirement.BULK)
                 && !BulkingStrategy.hasRequirement(root, TraverserRequirement.ONE_BULK);
-        TraversalHelper.applyTraversalRecursively(traversal -> replaceReadSteps(traversal, graph, hasBulk), root);
+        boolean isMutating = TraversalHelper.anyStepRecursively(StepEffects::isMutation, root);
+ TraversalHelper.applyTraversalRecursively(traversal -> replaceReadSteps(traversal, graph, hasBulk, isMutating), root);
         new ReadAheadPlanner(root, graph).plan();
         if (isLookup) {
             return;
@@ -108,14 +109,14 @@ public final class StorageStrategy extends AbstractTraversalStrategy<TraversalSt
     }
 
     @SuppressWarnings({"rawtypes", "unchecked"})
-    private static void replaceReadSteps(Traversal.Admin<?, ?> traversal, TransactionGraph graph, boolean hasBulk) {
+    private static void replaceReadSteps(Traversal.Admin<?, ?> traversal, TransactionGraph graph, boolean hasBulk, boolean isMutating) {
         for (int index = 0; index < traversal.getSteps().size(); index++) {
             Step<?, ?> step = traversal.getSteps().get(index);
             Step<?, ?> replacement;
             if (step instanceof GraphStep<?, ? extends Element> search) {
-                replacement = new SearchStep(search, graph);
+                replacement = new SearchStep(search, graph, isMutating);
             } else if (step instanceof VertexStep<?> adjacent) {
-                AdjacencyRequest request = new AdjacencyPlanner(adjacent, hasBulk).planRequest();
+                AdjacencyRequest request = new AdjacencyPlanner(adjacent, hasBulk, isMutating).planRequest();
                 replacement = new AdjacencyStep(adjacent, graph, request);
             } else {
                 continue;

@@ -343,12 +343,12 @@ public final class PushdownRules {
                 : null;
     }
 
-    /** Beside a write, a filter must not cross a sort, which determines the writes that it sees. */
+    /** Beside a write, a filter must not cross a sort or {@code dedup}, which determine the writes that it sees. */
     private boolean isInRun(@Nullable PlanNode node) {
         return (node instanceof Filter && !Plans.containsWrite(node))
                 || node instanceof Label
                 || (node instanceof Sort && !query.isMutating())
-                || (node instanceof Dedup dedup && dedup.children().isEmpty());
+                || (node instanceof Dedup dedup && dedup.children().isEmpty() && !query.isMutating());
     }
 
     private int skipLabels(int start) {
