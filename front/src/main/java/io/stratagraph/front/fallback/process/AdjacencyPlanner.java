@@ -56,7 +56,7 @@ final class AdjacencyPlanner {
     /** Stands for a filter that no rule can take over. */
     private static final PlanNode OPAQUE_FILTER = new Exists(List.of(), true);
     /** With whole paths, no rule replaces an edge by its endpoint. */
-    private static final PlanRewriter QUERY = new PlanRewriter(PathMode.FULL, false, false);
+    private static final PlanRewriter QUERY = new PlanRewriter(PathMode.FULL, false, false, false);
 
     private final VertexStep<?> step;
     private final boolean mayCount;
@@ -81,7 +81,10 @@ final class AdjacencyPlanner {
         int limit = next instanceof EmptyStep && StepPatterns.isExistenceTest(step.getTraversal())
                 ? 1
                 : StepPatterns.getLimit(next);
-        plan.add(new Range(0, limit));
+        // A loop edge is in the lists of both directions, and a write to it matters if a filter follows.
+        boolean hasDistinctResults = step.getDirection() != Direction.BOTH || plan.size() == 1;
+        boolean mayRejectResults = isMutating && limit > 1 && limit != NO_LIMIT && StepEffects.mayChangeLaterInputs(step.getNextStep(), step.getTraversal(), hasDistinctResults);
+        plan.add(new Range(0, mayRejectResults ? NO_LIMIT : limit));
         Step<?, ?> consumer =
                 next instanceof RangeGlobalStepContract ? StepPatterns.skipBarriers(next.getNextStep()) : next;
         if (mayCount && consumer instanceof CountGlobalStep) {

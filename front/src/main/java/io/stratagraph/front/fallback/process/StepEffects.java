@@ -8,11 +8,15 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.LocalBarrier;
 import org.apache.tinkerpop.gremlin.process.traversal.step.Mutating;
 import org.apache.tinkerpop.gremlin.process.traversal.step.SideEffectCapable;
 import org.apache.tinkerpop.gremlin.process.traversal.step.TraversalParent;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.DropStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.FilterStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.MergeStepContract;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.NoOpBarrierStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.AddPropertyStepContract;
 import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.FailStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.ProfileSideEffectStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.CollectingBarrierStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.EmptyStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.ReducingBarrierStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.SupplyingBarrierStep;
 import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalHelper;
@@ -49,6 +53,37 @@ final class StepEffects {
     /** Returns whether a step of {@code traversals}, at any depth, passes {@code test}. */
     static boolean containsStep(List<? extends Traversal.Admin<?, ?>> traversals, Predicate<Step<?, ?>> test) {
         return traversals.stream().anyMatch(traversal -> TraversalHelper.anyStepRecursively(test::test, traversal));
+    }
+
+    /**
+     * Returns whether the steps from {@code first} on, or their parent, may update or drop an input of that step while they process
+     * an earlier one.
+     *
+     * @param hasDistinctInputs whether a write to the current element cannot affect a later input
+     */
+    static boolean mayChangeLaterInputs(Step<?, ?> first, Traversal.Admin<?, ?> traversal, boolean hasDistinctInputs) {
+        boolean isAtInput = hasDistinctInputs;
+        for (Step<?, ?> step = first; !(step instanceof EmptyStep); step = step.getNextStep()) {
+            if ((isUpdate(step) && !(isAtInput && changesInput(step)))
+                    || (step instanceof TraversalParent parent
+                            && (containsStep(parent.getLocalChildren(), StepEffects::isUpdate)
+                                    || containsStep(parent.getGlobalChildren(), StepEffects::isUpdate)))) {
+                return true;
+            }
+            if (isFullBarrier(step)) {
+                return false;
+            }
+            isAtInput &= step instanceof FilterStep || changesInput(step);
+        }
+        return !traversal.isRoot() && !StepPatterns.isExistenceTest(traversal);
+    }
+
+    private static boolean changesInput(Step<?, ?> step) {
+        return step instanceof AddPropertyStepContract || step instanceof DropStep;
+    }
+
+    private static boolean isUpdate(Step<?, ?> step) {
+        return changesInput(step) || step instanceof MergeStepContract;
     }
 
     /** Returns whether {@code step} consumes all of its input before it emits anything. */

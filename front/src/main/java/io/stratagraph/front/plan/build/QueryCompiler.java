@@ -89,7 +89,8 @@ public final class QueryCompiler {
     }
 
     void rewritePlan(List<PlanNode> plan, PlanUsage usage) {
-        new PlanRewriter(features.getPathMode(), hasSack() || features.isRandom, isMutating).rewritePlan(plan, usage);
+        new PlanRewriter(features.getPathMode(), hasSack() || features.isRandom, isMutating, features.hasDrop)
+                .rewritePlan(plan, usage);
     }
 
     private QueryPlan buildPlan(List<Statement> statements, KeyDemand resultKeys) {

@@ -33,6 +33,7 @@ final class QueryFeatures {
     boolean readsEarlierLabels;
     boolean readsLoops;
     boolean isRandom;
+    boolean hasDrop;
 
     void addTraversal(Bytecode traversal) {
         for (Instruction step : traversal.getStepInstructions()) {
@@ -41,6 +42,7 @@ final class QueryFeatures {
                 case "path", "simplePath", "cyclicPath" -> readsPaths = true;
                 case "loops" -> readsLoops = true;
                 case "sample" -> isRandom = true;
+                case "drop" -> hasDrop = true;
                 default -> {}
             }
             for (Object argument : step.getArguments()) {

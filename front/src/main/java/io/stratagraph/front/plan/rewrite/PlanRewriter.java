@@ -11,8 +11,9 @@ import java.util.List;
  *
  * @param distinguishesRows whether traversers have sacks or the query draws random numbers, so that equal rows differ
  * @param isMutating whether any step of the query writes
+ * @param hasDrop whether any step of the query is {@code drop()}
  */
-public record PlanRewriter(PathMode pathMode, boolean distinguishesRows, boolean isMutating) {
+public record PlanRewriter(PathMode pathMode, boolean distinguishesRows, boolean isMutating, boolean hasDrop) {
     /** Rewrites {@code plan} in place. */
     public void rewritePlan(List<PlanNode> plan, PlanUsage usage) {
         if (isScalar(plan)) {

@@ -26,6 +26,11 @@ public record PlanUsage(
         return new PlanUsage(true, false, resultLimit, null);
     }
 
+    /** Only the plan of a statement has result keys. */
+    boolean isRoot() {
+        return resultKeys != null;
+    }
+
     /** Returns how many rows per invocation the nodes of {@code plan} from {@code start} on, and then the parent, use at most. */
     long findLimit(List<PlanNode> plan, int start) {
         for (int index = start; index < plan.size(); index++) {

@@ -117,7 +117,7 @@ public final class PushdownRules {
         int next = skipLabels(index + 1);
         PropertyOrder order =
                 findNode(next) instanceof Sort sort && mayUseIndexOrder(sort, filter) ? findOrder(sort) : null;
-        long limit = usage.findLimit(plan, order == null ? next : next + 1);
+        long limit = mayRejectResults(next, filter.getTestedKeys().needsRecord(), true) ? PlanNode.UNBOUNDED : usage.findLimit(plan, order == null ? next : next + 1);
         List<Disjunction> disjunctions = DisjunctionRules.findDisjunctions(
                 filter, plan.subList(index + 1, plan.size()).stream().takeWhile(this::isInRun));
         plan.set(
@@ -149,13 +149,28 @@ public final class PushdownRules {
             draft.neighbor = draft.neighbor == null ? takeNeighbor(draft, next) : draft.neighbor;
             planOrder(draft, next, hasSingleInput && expand.queries().size() == 1);
         }
-        if (draft.bound == null) {
-            skipEdges(draft, next);
+        if (draft.bound == null && !mayRejectResults(draft, next)) {
+ skipEdges(draft, next);
             planLimit(draft, next, hasSingleInput && expand.queries().size() == 1);
             skipEdges(draft, next);
             planCount(draft, next);
         }
         return draft.toNode();
+    }
+
+    private boolean mayRejectResults(ExpansionDraft draft, int next) {
+        boolean testsKeys = !draft.filter.filters().isEmpty() || draft.bound != null;
+        // A loop edge is in the lists of both directions.
+        return mayRejectResults(next, testsKeys, draft.directions.size() == 1 || !testsKeys);
+    }
+
+    /**
+     * Returns whether the write for one result of the read before {@code next} may disqualify a later result. The read then takes
+     * no limit, and must return the elements to test again.
+     */
+    private boolean mayRejectResults(int next, boolean testsKeys, boolean hasDistinctResults) {
+        return query.isMutating() && (testsKeys || query.hasDrop()) && usage.findLimit(plan, next) > 1
+                && WriteScheduler.mayChangeLaterInputs(plan, next, usage, hasDistinctResults);
     }
 
     /** Pushes down a correlated comparison, and a sort with a limit. */
@@ -167,7 +182,7 @@ public final class PushdownRules {
         draft.bound = findNode(next) instanceof Where where ? findBound(where, plan.subList(start, next)) : null;
         if (draft.bound != null) {
             next = skipLabels(next + 1);
-            draft.restrictLimit(usage.findLimit(plan, next));
+            draft.restrictLimit(mayRejectResults(draft, next) ? PlanNode.UNBOUNDED : usage.findLimit(plan, next));
         }
         if (!(findNode(next) instanceof Sort sort)) {
             return;
@@ -180,7 +195,8 @@ public final class PushdownRules {
             draft.filter = draft.filter.intersect(ElementFilter.ofPushdown(List.of(), requirements));
             draft.includesTies = !hasStorageTieOrder(sort);
             draft.restrictLimit(draft.includesTies ? Math.max(limit, 1) + 1 : limit);
-            if (readsOneList && draft.bound == null && !draft.includesTies && limit <= MAX_EXACT_SORT_LIMIT) {
+            // The sort is also a barrier, which a write must not overtake.
+ if (readsOneList && !query.isMutating() && draft.bound == null && !draft.includesTies && limit <= MAX_EXACT_SORT_LIMIT) {
                 plan.remove(next);
             }
         }

@@ -104,8 +104,8 @@ final class ShortestPathRule {
 
     private boolean keepsResult(List<PlanNode> plan, int loopIndex, PlanUsage usage) {
         boolean hasSingleInput = usage.hasSingleInput();
-        // Only the root plan has result keys, and only its paths start empty.
-        boolean startsPath = usage.resultKeys() != null;
+        // Only the paths of the root plan start empty.
+        boolean startsPath = usage.isRoot();
         for (int index = 0; index < loopIndex; index++) {
             PlanNode node = plan.get(index);
             hasSingleInput = Plans.hasSingleOutput(node, hasSingleInput);

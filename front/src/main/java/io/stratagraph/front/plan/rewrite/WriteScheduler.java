@@ -55,6 +55,33 @@ final class WriteScheduler {
         return count;
     }
 
+    /**
+     * Returns whether the nodes from {@code start} on, or the parent of {@code plan}, may update or drop an input of that node while
+     * they process an earlier one.
+     *
+     * @param hasDistinctInputs whether a write to the current element cannot affect a later input
+     */
+    static boolean mayChangeLaterInputs(List<PlanNode> plan, int start, PlanUsage usage, boolean hasDistinctInputs) {
+        boolean isAtInput = hasDistinctInputs;
+        for (PlanNode node : plan.subList(start, plan.size())) {
+            if (Plans.consumesAllInput(node)) {
+                return false;
+            }
+            if (isAtInput && changesInput(node)) {
+                continue;
+            }
+            if (Plans.containsNode(node, nested -> changesInput(nested) || nested instanceof MergeVertex || nested instanceof MergeEdge)) {
+                return true;
+            }
+            isAtInput &= node instanceof PlanNode.Filter || node instanceof PlanNode.Label || node instanceof PlanNode.Range;
+        }
+        return !usage.isRoot() && usage.resultLimit() > 1;
+    }
+
+    private static boolean changesInput(PlanNode node) {
+        return node instanceof SetProperty || node instanceof SetProperties || node instanceof DropProperties || node instanceof Drop;
+    }
+
     static void scheduleWrites(List<PlanNode> plan, boolean hasSingleInput) {
         if (!Plans.containsNode(plan, node -> node instanceof Write)) {
             return;
