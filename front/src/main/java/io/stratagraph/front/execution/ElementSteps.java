@@ -52,7 +52,8 @@ final class ElementSteps {
                     return filter.testId(element)
                             && (element instanceof VertexValue vertex
                                     ? ids.add(vertex.getId())
-                                    : filter.testEdge(context.graph.getEdge((EdgeValue) element)));
+                                    : !(node.testsExistence() && context.graph.isRemoved(element))
+                                            && filter.testEdge(context.graph.getEdge((EdgeValue) element)));
                 });
         if (ids.isEmpty() || !(node.testsExistence() || filter.needsRecord())) {
             return Operator.emitBatch(candidates);

@@ -125,7 +125,7 @@ public sealed interface PlanNode {
     /**
      * Passes the elements that satisfy {@code filter}, and loads {@code keys} of such vertices in the same read.
      *
-     * @param testsExistence whether a vertex may be absent
+     * @param testsExistence whether an element may be absent
      */
     record Has(ElementFilter filter, KeyDemand keys, boolean testsExistence) implements Filter {
         public Has(ElementFilter filter) {

@@ -145,18 +145,19 @@ public final class Plans {
     }
 
     /**
-     * Returns the step that tests the results of {@code node} for the properties by which storage selected them, if there are
-     * any. A write for one result can change another before lazy evaluation would have tested it.
+     * Returns the step that tests whether the results of {@code node} still exist and have the properties by which storage selected
+     * them, or null if none applies. A write for one result can change another before lazy evaluation would have tested it.
      */
     public static @Nullable PlanNode createRetest(PlanNode node) {
         ElementFilter filter = switch (node) {
             case Search search -> search.filter();
+            case EdgeLookup _ -> ElementFilter.ALL;
             case Expand expand
             when expand.getQuery().output() == AdjacencyQuery.Output.EDGES ->
                 ElementFilter.ofPushdown(List.of(), expand.getQuery().filters());
-            default -> ElementFilter.ALL;
+            default -> null;
         };
-        return filter.getTestedKeys().needsRecord() ? new Has(filter) : null;
+        return filter == null ? null : new Has(filter, KeyDemand.NONE, true);
     }
 
     /** Returns whether the steps at {@code index} are {@code select(all, label).count(local)}. */

@@ -9,6 +9,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.ComparatorHolder;
 import org.apache.tinkerpop.gremlin.process.traversal.step.TraversalParent;
 import org.apache.tinkerpop.gremlin.process.traversal.step.branch.RepeatStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.DiscardStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.DropStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.HasStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.NotStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.TraversalFilterStep;
@@ -51,8 +52,10 @@ final class BulkingStrategy extends AbstractTraversalStrategy<TraversalStrategy.
                 || hasRequirement(root, TraverserRequirement.ONE_BULK)) {
             return;
         }
-        // Turns outE().inV() into out(), unless the edge has a step label or some step reads the path.
-        TraversalHelper.applyTraversalRecursively(IncidentToAdjacentStrategy.instance()::apply, root);
+        if (!TraversalHelper.hasStepOfAssignableClassRecursively(DropStep.class, root)) {
+            // Turns outE().inV() into out(), unless the edge has a step label or some step reads the path.
+            TraversalHelper.applyTraversalRecursively(IncidentToAdjacentStrategy.instance()::apply, root);
+        }
         if (!TraversalHelper.anyStepRecursively(BulkingStrategy::preventsUnrolling, root) && !loopsOverSequence(root)) {
             // Repeats the body of repeat().times(n), if it consists of moves and has() steps.
             TraversalHelper.applyTraversalRecursively(RepeatUnrollStrategy.instance()::apply, root);

@@ -73,7 +73,11 @@ final class AdjacencyCache {
         if (query.output() == AdjacencyQuery.Output.NEIGHBORS) {
             Iterator<StoredVertex> neighbors = firstPage.iterate(
                     (id, cohort, index) -> elements.getVertex((ElementId) id).joinCohort(cohort, index));
-            return bridge.isReadOnly() ? neighbors : IteratorUtils.filter(neighbors, neighbor -> !neighbor.isRemoved());
+            // As on TinkerGraph and the executor, a neighbor that is dropped from now on stays in the list.
+            int droppedCount = graph.getDroppedVertexCount();
+            return droppedCount == 0
+                    ? neighbors
+                    : IteratorUtils.filter(neighbors, neighbor -> neighbor.getDropIndex() >= droppedCount);
         }
         Iterator<StoredEdge> edges = firstPage.iterate((record, cohort, index) -> {
             StoredEdge edge = elements.getEdge((EdgeRecord) record);

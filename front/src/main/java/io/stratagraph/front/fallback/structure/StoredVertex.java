@@ -54,6 +54,9 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
     private @Nullable Map<String, Map<Object, Integer>> setIndexesByKey;
 
     private boolean removed;
+
+    /** The number of vertices that the request had dropped before this one. */
+    private int dropIndex = Integer.MAX_VALUE;
     /** Whether reads are independent of other transactions: it is read-only, or it created the vertex. */
     private boolean untracked;
 
@@ -82,6 +85,10 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
 
     boolean isRemoved() {
         return removed;
+    }
+
+    int getDropIndex() {
+        return dropIndex;
     }
 
     /** Takes the result of a read, unless the state is already known. */
@@ -329,6 +336,7 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
     public void remove() {
         if (!removed) {
             removed = true;
+ dropIndex = graph.getDroppedVertexCount();
             loaded = true;
             graph.dropVertex(id);
         }

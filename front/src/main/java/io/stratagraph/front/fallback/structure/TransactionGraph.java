@@ -49,6 +49,8 @@ public final class TransactionGraph implements Graph {
     /** The vertex ids and keys of the properties that a traverser may hold; null until a traversal has a step that emits properties. */
     private @Nullable Set<Map.Entry<ElementId, String>> usedProperties;
 
+    private int droppedVertexCount;
+
     /**
      * Creates a graph with empty caches.
      *
@@ -111,9 +113,13 @@ public final class TransactionGraph implements Graph {
         if (request.queries().size() == 1) {
             return (Iterator<E>) adjacency.getAdjacent(source, request.queries().getFirst(), request);
         }
-        // Both lists open now, so that the second does not include the edges that are added for the results of the first.
+        // Both lists open now, so that the second does not include the edges that are added for the results of the
+        // first.
         return IteratorUtils.flatMap(
-                request.queries().stream().map(query -> (Iterator<E>) adjacency.getAdjacent(source, query, request)).toList().iterator(),
+                request.queries().stream()
+                        .map(query -> (Iterator<E>) adjacency.getAdjacent(source, query, request))
+                        .toList()
+                        .iterator(),
                 adjacent -> adjacent);
     }
 
@@ -173,7 +179,12 @@ public final class TransactionGraph implements Graph {
         bridge.enqueue(write);
     }
 
+    int getDroppedVertexCount() {
+        return droppedVertexCount;
+    }
+
     void dropVertex(ElementId id) {
+        droppedVertexCount++;
         adjacency.handleVertexDrop(id);
         changeVertex(Map.of(), transaction -> transaction.dropVertex(id));
     }

@@ -70,16 +70,22 @@ final class WriteScheduler {
             if (isAtInput && changesInput(node)) {
                 continue;
             }
-            if (Plans.containsNode(node, nested -> changesInput(nested) || nested instanceof MergeVertex || nested instanceof MergeEdge)) {
+            if (Plans.containsNode(
+                    node,
+                    nested -> changesInput(nested) || nested instanceof MergeVertex || nested instanceof MergeEdge)) {
                 return true;
             }
-            isAtInput &= node instanceof PlanNode.Filter || node instanceof PlanNode.Label || node instanceof PlanNode.Range;
+            isAtInput &=
+                    node instanceof PlanNode.Filter || node instanceof PlanNode.Label || node instanceof PlanNode.Range;
         }
         return !usage.isRoot() && usage.resultLimit() > 1;
     }
 
     private static boolean changesInput(PlanNode node) {
-        return node instanceof SetProperty || node instanceof SetProperties || node instanceof DropProperties || node instanceof Drop;
+        return node instanceof SetProperty
+                || node instanceof SetProperties
+                || node instanceof DropProperties
+                || node instanceof Drop;
     }
 
     static void scheduleWrites(List<PlanNode> plan, boolean hasSingleInput) {
@@ -101,9 +107,12 @@ final class WriteScheduler {
         List<PlanNode> nodes = new ArrayList<>(segment.size());
         for (int index = 0; index < segment.size(); index++) {
             nodes.add(segment.get(index));
-            PlanNode retest = Plans.createRetest(segment.get(index));
-            if (retest != null && readsChanges(retest, segment.subList(index + 1, segment.size()))) {
-                nodes.add(retest);
+            if (Plans.createRetest(segment.get(index)) instanceof Has retest) {
+                Set<String> changes = new HashSet<>();
+                addChanges(segment.subList(index + 1, segment.size()), changes);
+                if (overlaps(retest.filter().getTestedKeys(), changes)) {
+                    nodes.add(retest);
+                }
             }
         }
         return nodes;
