@@ -60,11 +60,11 @@ final class AdjacencyPlanner {
 
     private final VertexStep<?> step;
     private final boolean mayCount;
- private final boolean isMutating;
+    private final boolean isMutating;
 
     /** Creates a planner; {@code mayCount} says whether traversers can carry a count in their bulk. */
     AdjacencyPlanner(VertexStep<?> step, boolean mayCount, boolean isMutating) {
- this.isMutating = isMutating;
+        this.isMutating = isMutating;
         this.step = step;
         this.mayCount = mayCount;
     }
@@ -83,7 +83,10 @@ final class AdjacencyPlanner {
                 : StepPatterns.getLimit(next);
         // A loop edge is in the lists of both directions, and a write to it matters if a filter follows.
         boolean hasDistinctResults = step.getDirection() != Direction.BOTH || plan.size() == 1;
-        boolean mayRejectResults = isMutating && limit > 1 && limit != NO_LIMIT && StepEffects.mayChangeLaterInputs(step.getNextStep(), step.getTraversal(), hasDistinctResults);
+        boolean mayRejectResults = isMutating
+                && limit > 1
+                && limit != NO_LIMIT
+                && StepEffects.mayChangeLaterInputs(step.getNextStep(), step.getTraversal(), hasDistinctResults);
         plan.add(new Range(0, mayRejectResults ? NO_LIMIT : limit));
         Step<?, ?> consumer =
                 next instanceof RangeGlobalStepContract ? StepPatterns.skipBarriers(next.getNextStep()) : next;
@@ -133,7 +136,12 @@ final class AdjacencyPlanner {
             List<PlanNode> test = new ArrayList<>();
             boolean testsEndpoint = residual instanceof TraversalFilterStep<?> parent
                     && addEndpointRun(parent.getFilterTraversal().getStartStep(), test) instanceof EmptyStep;
-            plan.add(testsEndpoint ? new Exists(List.of(test), false) : OPAQUE_FILTER);
+            plan.add(
+                    testsEndpoint
+                            ? new Exists(List.of(test), false)
+                            : StepPatterns.isPlainDedup(residual)
+                                    ? new PlanNode.Dedup(List.of(), false)
+                                    : OPAQUE_FILTER);
         }
         for (Step<?, ?> sort : selection.sorts) {
             PropertyOrder order = StepPatterns.getOrder(sort);

@@ -117,7 +117,9 @@ public final class PushdownRules {
         int next = skipLabels(index + 1);
         PropertyOrder order =
                 findNode(next) instanceof Sort sort && mayUseIndexOrder(sort, filter) ? findOrder(sort) : null;
-        long limit = mayRejectResults(next, filter.getTestedKeys().needsRecord(), true) ? PlanNode.UNBOUNDED : usage.findLimit(plan, order == null ? next : next + 1);
+        long limit = mayRejectResults(next, filter.getTestedKeys().needsRecord(), true)
+                ? PlanNode.UNBOUNDED
+                : usage.findLimit(plan, order == null ? next : next + 1);
         List<Disjunction> disjunctions = DisjunctionRules.findDisjunctions(
                 filter, plan.subList(index + 1, plan.size()).stream().takeWhile(this::isInRun));
         plan.set(
@@ -150,7 +152,7 @@ public final class PushdownRules {
             planOrder(draft, next, hasSingleInput && expand.queries().size() == 1);
         }
         if (draft.bound == null && !mayRejectResults(draft, next)) {
- skipEdges(draft, next);
+            skipEdges(draft, next);
             planLimit(draft, next, hasSingleInput && expand.queries().size() == 1);
             skipEdges(draft, next);
             planCount(draft, next);
@@ -169,7 +171,9 @@ public final class PushdownRules {
      * no limit, and must return the elements to test again.
      */
     private boolean mayRejectResults(int next, boolean testsKeys, boolean hasDistinctResults) {
-        return query.isMutating() && (testsKeys || query.hasDrop()) && usage.findLimit(plan, next) > 1
+        return query.isMutating()
+                && (testsKeys || query.hasDrop())
+                && usage.findLimit(plan, next) > 1
                 && WriteScheduler.mayChangeLaterInputs(plan, next, usage, hasDistinctResults);
     }
 
@@ -196,7 +200,11 @@ public final class PushdownRules {
             draft.includesTies = !hasStorageTieOrder(sort);
             draft.restrictLimit(draft.includesTies ? Math.max(limit, 1) + 1 : limit);
             // The sort is also a barrier, which a write must not overtake.
- if (readsOneList && !query.isMutating() && draft.bound == null && !draft.includesTies && limit <= MAX_EXACT_SORT_LIMIT) {
+            if (readsOneList
+                    && !query.isMutating()
+                    && draft.bound == null
+                    && !draft.includesTies
+                    && limit <= MAX_EXACT_SORT_LIMIT) {
                 plan.remove(next);
             }
         }
@@ -263,6 +271,10 @@ public final class PushdownRules {
         int index = start;
         if (draft.output == Output.EDGES) {
             for (; isInRun(findNode(index)); index++) {
+                if (plan.get(index) instanceof Dedup && draft.directions.size() > 1) {
+                    // The other end of an edge depends on which of its traversers came first.
+                    return null;
+                }
                 ElementId neighbor = findEndpointTest(draft, plan.get(index));
                 if (neighbor != null) {
                     plan.remove(index);
