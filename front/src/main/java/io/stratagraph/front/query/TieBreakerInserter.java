@@ -1,9 +1,11 @@
 package io.stratagraph.front.query;
 
 import io.stratagraph.model.query.PropertyOrder;
+import io.stratagraph.model.value.GremlinValues;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.Order;
 import org.apache.tinkerpop.gremlin.process.traversal.Scope;
@@ -14,16 +16,20 @@ import org.jspecify.annotations.Nullable;
  * a sequence, such as the result of another sort, stays stable instead; no such sort is pushed down.
  */
 final class TieBreakerInserter {
+    /** The steps that emit all results of their child traversals. */
+    private static final Set<String> FLATTENING_STEPS =
+            Set.of("local", "flatMap", "union", "coalesce", "choose", "option", "optional", "repeat", "match");
+
     private boolean hasSorted;
 
     private TieBreakerInserter() {}
 
     static void insertInto(Bytecode root) {
-        new TieBreakerInserter().visitSteps(root.getStepInstructions(), false);
+        new TieBreakerInserter().visitSteps(root.getStepInstructions(), false, true);
     }
 
     /** Returns whether the output of {@code steps} is a sequence. */
-    private boolean visitSteps(List<Bytecode.Instruction> steps, boolean isInputSequence) {
+    private boolean visitSteps(List<Bytecode.Instruction> steps, boolean isInputSequence, boolean isRoot) {
         boolean isSequence = isInputSequence;
         for (int index = 0; index < steps.size(); index++) {
             Object[] arguments = steps.get(index).getArguments();
@@ -32,6 +38,11 @@ final class TieBreakerInserter {
                 case "outE", "inE", "bothE", "toE" -> isSequence = false;
                 case "out", "in", "both" -> isSequence &= hasSorted;
                 case "inject", "unfold" -> isSequence = true;
+                // One result per input has the order of the inputs.
+                case "limit" ->
+                    isSequence &= isRoot
+                            || isInputSequence
+                            || !(arguments.length == 1 && GremlinValues.areEqual(arguments[0], 1));
                 case "order" -> {
                     if (!isSequence && (arguments.length == 0 || arguments[0] == Scope.global)) {
                         appendTieBreaker(steps, index + 1);
@@ -39,17 +50,24 @@ final class TieBreakerInserter {
                     isSequence = true;
                     hasSorted = true;
                 }
-                default -> isSequence = visitChildren(arguments, isSequence);
+                default -> isSequence = visitChildren(steps.get(index), isSequence);
             }
         }
         return isSequence;
     }
 
-    private boolean visitChildren(Object[] arguments, boolean isInputSequence) {
+    private boolean visitChildren(Bytecode.Instruction step, boolean isInputSequence) {
         boolean isSequence = isInputSequence;
-        for (Object argument : arguments) {
-            if (argument instanceof Bytecode child) {
-                isSequence |= visitSteps(child.getStepInstructions(), isInputSequence);
+        for (int index = 0; index < step.getArguments().length; index++) {
+            if (step.getArguments()[index] instanceof Bytecode child) {
+                boolean hadSorted = hasSorted;
+                boolean isChildSequence = visitSteps(child.getStepInstructions(), isInputSequence, false);
+                if (FLATTENING_STEPS.contains(step.getOperator())
+                        && !(index == 0 && step.getOperator().equals("choose"))) {
+                    isSequence |= isChildSequence;
+                } else {
+                    hasSorted = hadSorted;
+                }
             }
         }
         return isSequence;
