@@ -185,6 +185,11 @@ public final class Plans {
                 || isRandom(node);
     }
 
+    /** Returns whether {@code node} or one of its descendants sorts, on the front server or in storage. */
+    public static boolean definesSequence(PlanNode node) {
+        return containsNode(node, nested -> nested instanceof Sort || nested instanceof PlanNode.SortItems || (nested instanceof Expand expand && expand.getQuery().order() != null));
+    }
+
     public static boolean isRandom(PlanNode node) {
         return node instanceof Sort sort && sort.orders().contains(Order.shuffle);
     }

@@ -117,7 +117,7 @@ final class PlanBuilder {
     /** Returns whether an earlier step has defined the order of the current traversers. */
     boolean isSequence() {
         for (PlanNode node : nodes) {
-            if (node instanceof Sort) {
+            if (!(node instanceof Filter) && Plans.definesSequence(node)) {
                 return true;
             }
         }

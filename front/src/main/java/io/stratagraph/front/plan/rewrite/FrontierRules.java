@@ -59,7 +59,7 @@ final class FrontierRules {
                     && !removesDuplicates(loop.body().getLast())) {
                 PlanNode reducer = chooseReducer(
                         findObservation(plan, index, usage),
-                        (isSequence && loop.inputLimit() > 1) || definesSequence(loop),
+                        (isSequence && loop.inputLimit() > 1) || Plans.definesSequence(loop),
                         mayMerge);
                 if (reducer != null) {
                     List<PlanNode> body = Plans.concatenate(loop.body(), List.of(reducer));
@@ -67,7 +67,7 @@ final class FrontierRules {
                 }
             }
             hopCount += countHops(node);
-            isSequence = isSequence || (countHops(node) > 0 && definesSequence(node));
+            isSequence = isSequence || (countHops(node) > 0 && Plans.definesSequence(node));
             isSequence |= node instanceof Sort
                     || (node instanceof Unfold && !(index > 0 && plan.get(index - 1) instanceof Expand));
         }
@@ -131,12 +131,5 @@ final class FrontierRules {
 
     private static boolean removesDuplicates(PlanNode node) {
         return node instanceof MergeRows || node instanceof Dedup || DistinctPathRules.prunesRows(node);
-    }
-
-    private static boolean definesSequence(PlanNode node) {
-        return Plans.containsNode(
-                node,
-                nested -> nested instanceof Sort
-                        || (nested instanceof Expand expand && expand.getQuery().order() != null));
     }
 }
