@@ -17,6 +17,7 @@ public final class ValueSemantics {
     /** Replaces and inserts steps. It must follow pushdown, which recognizes sequences of TinkerPop's steps. */
     public static void correctSteps(Traversal.Admin<?, ?> root) {
         OverflowGuards.insertInto(root);
+        Steps.forEachStep(root, PerInputStep::rewriteStep);
         Steps.forEachStep(root, EqualityRewriter::rewriteStep);
         Steps.forEachStep(root, ConversionRewriter::rewriteStep);
         Steps.forEachStep(root, ReductionRewriter::rewriteStep);
