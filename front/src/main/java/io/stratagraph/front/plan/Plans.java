@@ -80,6 +80,11 @@ public final class Plans {
         return false;
     }
 
+    /** Returns the node that moves a row to the first result of {@code operand}, or drops it if there is none. */
+    public static PlanNode createMap(String name, List<PlanNode> operand) {
+        return new Combine(name, List.of(operand), values -> values[0], false);
+    }
+
     public static boolean containsWrite(PlanNode node) {
         return containsNode(node, nested -> nested instanceof Write);
     }

@@ -6,7 +6,6 @@ import static io.stratagraph.front.plan.build.UnsupportedStepException.requireTy
 import io.stratagraph.front.plan.PlanNode;
 import io.stratagraph.front.plan.PlanNode.Apply;
 import io.stratagraph.front.plan.PlanNode.Branch;
-import io.stratagraph.front.plan.PlanNode.Combine;
 import io.stratagraph.front.plan.PlanNode.Discard;
 import io.stratagraph.front.plan.PlanNode.Exists;
 import io.stratagraph.front.plan.PlanNode.MergeRows;
@@ -44,11 +43,7 @@ final class BranchBuilder {
             case "flatMap" ->
                 builder.nodes.add(new Apply(List.of(buildPerInput(Arguments.getOnlyArgument(step))), false));
             case "map" ->
-                builder.nodes.add(new Combine(
-                        "map",
-                        List.of(builder.buildOperand(Arguments.getOnlyArgument(step))),
-                        values -> values[0],
-                        false));
+                builder.nodes.add(Plans.createMap("map", builder.buildOperand(Arguments.getOnlyArgument(step))));
             case "optional" ->
                 builder.nodes.add(new Apply(List.of(buildPerInput(Arguments.getOnlyArgument(step)), List.of()), true));
             case "coalesce" -> {

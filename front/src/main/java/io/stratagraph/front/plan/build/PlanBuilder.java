@@ -114,6 +114,10 @@ final class PlanBuilder {
         return isRoot && nodes.isEmpty();
     }
 
+    boolean isAtEnd() {
+        return isRoot && !steps.hasNext();
+    }
+
     /** Returns whether an earlier step has defined the order of the current traversers. */
     boolean isSequence() {
         for (PlanNode node : nodes) {

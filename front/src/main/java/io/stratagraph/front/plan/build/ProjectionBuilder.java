@@ -1,5 +1,6 @@
 package io.stratagraph.front.plan.build;
 
+import io.stratagraph.front.plan.Plans;
 import static io.stratagraph.front.plan.build.UnsupportedStepException.requireSupport;
 import static io.stratagraph.front.plan.build.UnsupportedStepException.requireType;
 
@@ -138,7 +139,7 @@ final class ProjectionBuilder {
             builder.nodes.add(new TestPath(isSimple));
             return;
         }
-        List<PlanNode> nodes = isFilter ? new ArrayList<>() : builder.nodes;
+        List<PlanNode> nodes = new ArrayList<>();
         nodes.add(new ReadPath(fromLabel, toLabel));
         if (!operands.isEmpty()) {
             nodes.add(new MapPath(operands));
@@ -149,6 +150,11 @@ final class ProjectionBuilder {
                 return (EquivalenceMap.createSet(objects).size() == objects.size()) == isSimple;
             }));
             builder.nodes.add(new Exists(List.of(nodes), false));
+        } else if (operands.isEmpty() || builder.isAtEnd()) {
+            builder.nodes.addAll(nodes);
+        } else {
+            // Each of the two nodes would add an entry to the path that a later step reads.
+            builder.nodes.add(Plans.createMap("path", nodes));
         }
     }
 
