@@ -94,6 +94,11 @@ public final class Plans {
         return node instanceof Range || node instanceof Dedup || consumesAllInput(node);
     }
 
+    /** Returns whether {@code node} replaces all rows of an invocation, or none, by one new traverser. */
+    public static boolean isReduction(PlanNode node) {
+        return node instanceof Reduce || node instanceof GroupBy;
+    }
+
     public static boolean hasStatefulNode(List<PlanNode> plan) {
         for (PlanNode node : plan) {
             if (isStateful(node)) {
@@ -192,7 +197,11 @@ public final class Plans {
 
     /** Returns whether {@code node} or one of its descendants sorts, on the front server or in storage. */
     public static boolean definesSequence(PlanNode node) {
-        return containsNode(node, nested -> nested instanceof Sort || nested instanceof PlanNode.SortItems || (nested instanceof Expand expand && expand.getQuery().order() != null));
+        return containsNode(
+                node,
+                nested -> nested instanceof Sort
+                        || nested instanceof PlanNode.SortItems
+                        || (nested instanceof Expand expand && expand.getQuery().order() != null));
     }
 
     public static boolean isRandom(PlanNode node) {

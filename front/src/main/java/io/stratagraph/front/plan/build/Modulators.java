@@ -45,8 +45,12 @@ final class Modulators {
         Object[] arguments = getArguments(index);
         boolean seesHistory =
                 arguments.length > 0 && arguments[0] instanceof Bytecode && builder.compiler.keepsHistory();
+        List<PlanNode> operand = buildOperand(arguments, true);
+        // A reduction would have a result even if the selection has none.
+        boolean inventsResult = !selection.isRequired() && operand.stream().anyMatch(Plans::isReduction);
         return Plans.concatenate(
-                seesHistory ? List.of(selection, new Detach()) : List.of(selection), buildOperand(arguments, true));
+                seesHistory ? List.of(selection, new Detach()) : List.of(selection),
+                inventsResult ? List.of(Plans.createMap("by", operand)) : operand);
     }
 
     /** Returns the operand of {@code by(arguments)}; {@code isDetached} says whether its traversers are new. */
