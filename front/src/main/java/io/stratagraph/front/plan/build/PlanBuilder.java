@@ -273,11 +273,23 @@ final class PlanBuilder {
     }
 
     private void addLoops(@Nullable String loopName) {
+        boolean hasCounter = !startsNewTraversers(nodes);
         PlanBuilder owner = parent;
         while (owner != null && (owner.openLoop == null || (loopName != null && !loopName.equals(owner.openLoop)))) {
+            hasCounter &= !startsNewTraversers(owner.nodes);
             owner = owner.parent;
         }
         requireSupport(owner != null, "it is outside its loop");
+        requireSupport(hasCounter, "it follows a reduction, whose result has no loop counter");
         nodes.add(new ReadLoops(loopName));
+    }
+
+    private static boolean startsNewTraversers(List<PlanNode> plan) {
+        return plan.stream().anyMatch(node -> switch (node) {
+            case Branch branch -> branch.options().stream().anyMatch(PlanBuilder::startsNewTraversers);
+            case Apply apply
+            when apply.keepsHistory() -> apply.children().stream().anyMatch(PlanBuilder::startsNewTraversers);
+            default -> Plans.isReduction(node);
+        });
     }
 }

@@ -1,6 +1,5 @@
 package io.stratagraph.front.plan.build;
 
-import io.stratagraph.front.plan.Plans;
 import static io.stratagraph.front.plan.build.UnsupportedStepException.requireSupport;
 import static io.stratagraph.front.plan.build.UnsupportedStepException.requireType;
 
@@ -14,6 +13,7 @@ import io.stratagraph.front.plan.PlanNode.Select;
 import io.stratagraph.front.plan.PlanNode.Test;
 import io.stratagraph.front.plan.PlanNode.TestPath;
 import io.stratagraph.front.plan.PlanNode.UpdateSack;
+import io.stratagraph.front.plan.Plans;
 import io.stratagraph.front.plan.value.Combiner;
 import io.stratagraph.front.plan.value.EvaluationException;
 import io.stratagraph.front.plan.value.ListOperation;
@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.BinaryOperator;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode.Instruction;
@@ -73,9 +74,15 @@ final class ProjectionBuilder {
         for (String key : keys) {
             operands.add(modulators.modulateSelection(new Select(key, pop, false), operands.size()));
         }
+        if (keys.size() == 1) {
+            // With one key, TinkerPop applies no modulator to null.
+            List<PlanNode> modulated = new ArrayList<>(operands.getFirst());
+            modulated.add(1, new Test("nonNull", Objects::nonNull));
+            operands = List.of(List.of(modulated.getFirst()), modulated);
+        }
         String[] names = keys.toArray(new String[0]);
         Combiner combiner = keys.size() == 1
-                ? values -> values[0]
+                ? values -> values[0] == null ? null : values[1]
                 : values -> Values.areAllPresent(values) ? ProjectedMap.createMap(names, values) : Values.ABSENT;
         builder.nodes.add(new Combine("select", operands, combiner, false));
     }
