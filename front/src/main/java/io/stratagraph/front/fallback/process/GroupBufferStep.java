@@ -56,7 +56,8 @@ final class GroupBufferStep<S> extends AbstractStep<S, S> implements FilteringBa
         if (!completeGroup.hasNext()) {
             throw FastNoSuchElementException.instance();
         }
-        return completeGroup.next();
+        // A named group passes its traversers again after each change.
+        return completeGroup.next().split();
     }
 
     @Override

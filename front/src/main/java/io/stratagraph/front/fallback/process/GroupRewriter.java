@@ -1,12 +1,9 @@
 package io.stratagraph.front.fallback.process;
 
-import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
-import org.apache.tinkerpop.gremlin.process.traversal.TraversalSideEffects;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
 import org.apache.tinkerpop.gremlin.process.traversal.step.FilteringBarrier;
 import org.apache.tinkerpop.gremlin.process.traversal.step.Grouping;
@@ -30,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * removes a key without a result. TinkerPop returns the internal state of the traversal's first barrier for such a key.
  */
 final class GroupRewriter {
-    /** The value of a key without a result, until a {@link RemoveKeysStep} removes the key. */
-    private static final Object NO_RESULT = new Object();
+    /** The value of a key without a result, until a {@link RemoveKeysStep} or {@link GroupSideEffects} removes the key. */
+    static final Object NO_RESULT = new Object();
 
     private GroupRewriter() {}
 
@@ -42,18 +39,12 @@ final class GroupRewriter {
                 named.getValueTraversal().addStep(0, new CopyStep<>(named.getValueTraversal()));
             }
             if (step instanceof Grouping<?, ?, ?> group) {
-                if (!rewriteValueTraversal(group)) {
-                    continue;
-                }
-                if (!(step instanceof GroupSideEffectStep<?, ?, ?> named)) {
-                    insertKeyRemoval(traversal, index, false);
-                } else if (isCompleteAfterStep(named)) {
-                    traversal.addStep(index + 1, new FinishGroupStep<>(named));
+                if (rewriteValueTraversal(group) && !(step instanceof GroupSideEffectStep)) {
+                    insertKeyRemoval(traversal, index);
                 }
             } else if (step instanceof SideEffectCapStep<?, ?> cap
                     && !(step.getPreviousStep() instanceof ProfileSideEffectStep)) {
                 excludeFinishedGroups(cap);
-                insertKeyRemoval(traversal, index, cap.getSideEffectKeys().size() > 1);
             }
         }
     }
@@ -94,16 +85,6 @@ final class GroupRewriter {
                 : null;
     }
 
-    /** Returns whether nothing adds to the side effect of {@code group} once that step has emitted a traverser. */
-    private static boolean isCompleteAfterStep(GroupSideEffectStep<?, ?, ?> group) {
-        return group.getTraversal().isRoot()
-                && TraversalHelper.getStepsOfAssignableClassRecursively(SideEffectCapable.class, group.getTraversal())
-                                .stream()
-                                .filter(writer -> writer.getSideEffectKey().equals(group.getSideEffectKey()))
-                                .count()
-                        == 1;
-    }
-
     /** Names the steps whose side effects {@code cap} finishes, so that it finishes no group a second time. */
     @SuppressWarnings("unchecked")
     private static void excludeFinishedGroups(SideEffectCapStep<?, ?> cap) {
@@ -111,16 +92,14 @@ final class GroupRewriter {
         for (var writer : TraversalHelper.getStepsOfAssignableClassRecursively(
                 SideEffectCapable.class, TraversalHelper.getRootTraversal(cap.getTraversal()))) {
             if (cap.getSideEffectKeys().contains(writer.getSideEffectKey())
-                    && !(writer instanceof GroupSideEffectStep<?, ?, ?> group
-                            && findInnerBarrier(group) != null
-                            && isCompleteAfterStep(group))) {
+                    && !(writer instanceof GroupSideEffectStep)) {
                 cap.sideEffectCapableSteps.putIfAbsent(writer.getSideEffectKey(), writer);
             }
         }
     }
 
-    private static void insertKeyRemoval(Traversal.Admin<?, ?> traversal, int index, boolean isNested) {
-        RemoveKeysStep removal = new RemoveKeysStep(traversal, isNested);
+    private static void insertKeyRemoval(Traversal.Admin<?, ?> traversal, int index) {
+        RemoveKeysStep removal = new RemoveKeysStep(traversal);
         TraversalHelper.copyLabels(traversal.getSteps().get(index), removal, true);
         traversal.addStep(index + 1, removal);
     }
@@ -163,47 +142,15 @@ final class GroupRewriter {
         }
     }
 
-    /** Finishes a named group, so that {@code select()} reads its results and not the states of its barrier. */
-    private static final class FinishGroupStep<K> extends SideEffectStep<Object> {
-        private final GroupSideEffectStep<?, K, ?> group;
-        private boolean isFinished;
-
-        FinishGroupStep(GroupSideEffectStep<?, K, ?> group) {
-            super(group.getTraversal());
-            this.group = group;
-        }
-
-        @Override
-        protected void sideEffect(Traverser.Admin<Object> traverser) {
-            if (!isFinished) {
-                isFinished = true;
-                TraversalSideEffects sideEffects = getTraversal().getSideEffects();
-                Map<K, ?> results = group.generateFinalResult(sideEffects.<Map<K, ?>>get(group.getSideEffectKey()));
-                results.values().removeIf(NO_RESULT::equals);
-                sideEffects.set(group.getSideEffectKey(), results);
-            }
-        }
-    }
-
-    /** Removes the keys without a result from a finished group. It edits the map, which a side effect may hold too. */
-    private static final class RemoveKeysStep extends SideEffectStep<Object> {
-        /** Whether the input is a map of side effects, as from {@code cap()} with several keys. */
-        private final boolean isNested;
-
-        RemoveKeysStep(Traversal.Admin<?, ?> traversal, boolean isNested) {
+    /** Removes the keys without a result from a finished group. */
+    private static final class RemoveKeysStep extends SideEffectStep<Map<?, ?>> {
+        RemoveKeysStep(Traversal.Admin<?, ?> traversal) {
             super(traversal);
-            this.isNested = isNested;
         }
 
         @Override
-        protected void sideEffect(Traverser.Admin<Object> traverser) {
-            Collection<?> results =
-                    isNested ? ((Map<?, ?>) traverser.get()).values() : Collections.singleton(traverser.get());
-            for (Object result : results) {
-                if (result instanceof Map<?, ?> group) {
-                    group.values().removeIf(NO_RESULT::equals);
-                }
-            }
+        protected void sideEffect(Traverser.Admin<Map<?, ?>> traverser) {
+            traverser.get().values().removeIf(NO_RESULT::equals);
         }
     }
 }

@@ -67,7 +67,8 @@ public final class StorageStrategy extends AbstractTraversalStrategy<TraversalSt
         boolean hasBulk = BulkingStrategy.hasRequirement(root, TraverserRequirement.BULK)
                 && !BulkingStrategy.hasRequirement(root, TraverserRequirement.ONE_BULK);
         boolean isMutating = TraversalHelper.anyStepRecursively(StepEffects::isMutation, root);
- TraversalHelper.applyTraversalRecursively(traversal -> replaceReadSteps(traversal, graph, hasBulk, isMutating), root);
+        TraversalHelper.applyTraversalRecursively(
+                traversal -> replaceReadSteps(traversal, graph, hasBulk, isMutating), root);
         new ReadAheadPlanner(root, graph).plan();
         if (isLookup) {
             return;
@@ -80,6 +81,7 @@ public final class StorageStrategy extends AbstractTraversalStrategy<TraversalSt
         TraversalHelper.applyTraversalRecursively(
                 traversal -> BudgetStep.insertInto(traversal, graph.getBudget()), root);
         ValueSemantics.correctSteps(root);
+        GroupSideEffects.installInto(root);
     }
 
     private static boolean emitsProperties(Step<?, ?> step) {
@@ -109,7 +111,8 @@ public final class StorageStrategy extends AbstractTraversalStrategy<TraversalSt
     }
 
     @SuppressWarnings({"rawtypes", "unchecked"})
-    private static void replaceReadSteps(Traversal.Admin<?, ?> traversal, TransactionGraph graph, boolean hasBulk, boolean isMutating) {
+    private static void replaceReadSteps(
+            Traversal.Admin<?, ?> traversal, TransactionGraph graph, boolean hasBulk, boolean isMutating) {
         for (int index = 0; index < traversal.getSteps().size(); index++) {
             Step<?, ?> step = traversal.getSteps().get(index);
             Step<?, ?> replacement;

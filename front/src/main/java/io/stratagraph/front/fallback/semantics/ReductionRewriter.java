@@ -63,10 +63,8 @@ final class ReductionRewriter {
         group.resetBarrierFromValueTraversal();
         Barrier<?> barrier = group.determineBarrierStep(group.getValueTraversal());
         if (barrier != null && group instanceof GroupSideEffectStep<?, ?, ?> named) {
-            BinaryOperator<?> reducer = barrier instanceof SumStep sum
-                    ? sum.createGroupReducer()
-                    : new GroupStep.GroupBiOperator<>(
-                            barrier.getMemoryComputeKey().getReducer());
+            BinaryOperator<?> reducer = new GroupStep.GroupBiOperator<>(
+                    barrier.getMemoryComputeKey().getReducer());
             Steps.getSideEffects(named).register(named.getSideEffectKey(), null, reducer);
         }
     }

@@ -1,11 +1,8 @@
 package io.stratagraph.front.fallback.semantics;
 
 import io.stratagraph.front.plan.value.Reduction;
-import io.stratagraph.model.value.EquivalenceMap;
 import io.stratagraph.model.value.NumberSum;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
@@ -17,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * {@code sum()}, {@code mean()} or {@code fold(seed, sum)} on a {@link NumberSum}.
  *
- * <p>{@code group()} merges the states of this barrier per key. A state is a {@code NumberSum}, or a finished number that
- * {@link #createGroupReducer} stored.
+ * <p>{@code group()} merges the states of this barrier per key. A state is a {@code NumberSum}, or a number that
+ * {@code withSideEffect()} supplied.
  */
 final class SumStep extends ReducingBarrierStep<Object, Object> {
     private final String description;
@@ -36,21 +33,6 @@ final class SumStep extends ReducingBarrierStep<Object, Object> {
 
     private static NumberSum toSum(@Nullable Object state) {
         return state instanceof NumberSum sum ? sum : new NumberSum().add(Reduction.requireNumber(state), 1);
-    }
-
-    /**
-     * Returns the reducer of a named {@code group()} whose first barrier is this step. {@code select()} can read that
-     * side effect at any time, so it holds finished numbers and the reducer holds the sums.
-     */
-    BinaryOperator<Map<Object, @Nullable Object>> createGroupReducer() {
-        EquivalenceMap<NumberSum> sums = new EquivalenceMap<>();
-        return (results, update) -> {
-            update.forEach((key, state) -> {
-                NumberSum sum = sums.computeIfAbsent(key, _ -> toSum(results.get(key)));
-                results.put(key, finisher.apply(sum.addAll(toSum(state))));
-            });
-            return results;
-        };
     }
 
     @Override
