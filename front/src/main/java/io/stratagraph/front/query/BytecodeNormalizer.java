@@ -1,5 +1,6 @@
 package io.stratagraph.front.query;
 
+import io.stratagraph.model.UnicodeText;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.value.EquivalenceMap;
 import java.lang.reflect.Method;
@@ -200,9 +201,7 @@ final class BytecodeNormalizer {
 
     private void normalizeArguments(@Nullable Object[] arguments, int depth) {
         for (int index = 0; index < arguments.length; index++) {
-            if (!(arguments[index] instanceof String)) {
-                arguments[index] = normalizeValue(arguments[index], depth + 1);
-            }
+            arguments[index] = arguments[index] instanceof String text ? UnicodeText.requireWellFormed(text) : normalizeValue(arguments[index], depth + 1);
         }
     }
 
@@ -211,7 +210,8 @@ final class BytecodeNormalizer {
         return switch (value) {
             case null -> null;
             case BigDecimal decimal -> checkScale(decimal);
-            case Number _, String _ -> value;
+            case String text -> UnicodeText.requireWellFormed(text);
+ case Number _ -> value;
             case Bytecode child -> normalizeChild(child, depth);
             case P<?> predicate -> normalizePredicate(predicate, depth);
             case Bytecode.Binding<?> binding -> normalizeValue(binding.value(), depth + 1);

@@ -38,4 +38,10 @@ class StepArgumentsTest {
         assertThatThrownBy(() -> Query.fromBytecode(bytecode))
                 .hasMessageContaining("neq() takes values and runs no traversal");
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"hasLabel(name)", "hasLabel(within(name,'a'))", "values(name)", "out(name)", "mergeV([(T.label):name])"})
+    void refusesAnUnpairedSurrogateInAName(String step) {
+        assertThatThrownBy(() -> Query.fromScript("g.V()." + step, Map.of("name", "x\ud800"))).hasMessageContaining("unpaired UTF-16 surrogate");
+    }
 }
