@@ -1,7 +1,7 @@
 package io.stratagraph.front.query;
 
-import io.stratagraph.model.UnicodeText;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.UnicodeText;
 import io.stratagraph.model.value.EquivalenceMap;
 import java.lang.reflect.Method;
 import java.math.BigDecimal;
@@ -108,6 +108,8 @@ final class BytecodeNormalizer {
             hasWithSource = true;
             setOption(String.valueOf(arguments[0]), arguments.length == 2 ? arguments[1] : true);
         } else if (PLAIN_SOURCES.contains(operator)) {
+            StepArguments.checkNotFullTextHint(
+                    operator.equals("withSideEffect") && arguments.length > 0 ? arguments[0] : null);
             Reducer.replaceLastArgument(arguments);
             target.addSource(operator, arguments);
         } else {
@@ -136,6 +138,7 @@ final class BytecodeNormalizer {
     }
 
     private void setOption(String key, Object value) {
+        StepArguments.checkNotFullTextHint(key);
         if (options.isEmpty()) {
             options = new HashMap<>();
         }
@@ -164,6 +167,8 @@ final class BytecodeNormalizer {
                     } else {
                         for (Object argument : step.getArguments()) {
                             StepArguments.checkComparedOperand(step.getOperator(), argument);
+                            StepArguments.checkNotFullTextHint(
+                                    step.getOperator().equals("has") ? argument : null);
                         }
                     }
                 }
@@ -201,7 +206,9 @@ final class BytecodeNormalizer {
 
     private void normalizeArguments(@Nullable Object[] arguments, int depth) {
         for (int index = 0; index < arguments.length; index++) {
-            arguments[index] = arguments[index] instanceof String text ? UnicodeText.requireWellFormed(text) : normalizeValue(arguments[index], depth + 1);
+            arguments[index] = arguments[index] instanceof String text
+                    ? UnicodeText.requireWellFormed(text)
+                    : normalizeValue(arguments[index], depth + 1);
         }
     }
 
@@ -211,7 +218,7 @@ final class BytecodeNormalizer {
             case null -> null;
             case BigDecimal decimal -> checkScale(decimal);
             case String text -> UnicodeText.requireWellFormed(text);
- case Number _ -> value;
+            case Number _ -> value;
             case Bytecode child -> normalizeChild(child, depth);
             case P<?> predicate -> normalizePredicate(predicate, depth);
             case Bytecode.Binding<?> binding -> normalizeValue(binding.value(), depth + 1);

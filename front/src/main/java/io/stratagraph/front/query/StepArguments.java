@@ -15,7 +15,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Refuses the arguments that TinkerPop would misread. */
 final class StepArguments {
+    private static final String FULL_TEXT_HINT = "Neptune#fts";
+
     private StepArguments() {}
+
+    /** Refuses a name or a compared value with which Amazon Neptune starts a full-text search. As a plain comparison, it would find nothing. */
+    static void checkNotFullTextHint(@Nullable Object argument) {
+        if (argument instanceof String text && text.startsWith(FULL_TEXT_HINT)) {
+            throw StratagraphException.invalidRequest(
+                    FULL_TEXT_HINT
+                            + " is not supported; search a text index with g.call('search', ...), or compare with such a string through eq()");
+        }
+    }
 
     /** Refuses a predicate of {@code where()} that compares with a value instead of a step label. */
     static void checkWherePredicate(@Nullable Object argument) {

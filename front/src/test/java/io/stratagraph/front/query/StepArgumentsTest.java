@@ -40,8 +40,27 @@ class StepArgumentsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"hasLabel(name)", "hasLabel(within(name,'a'))", "values(name)", "out(name)", "mergeV([(T.label):name])"})
+    @ValueSource(
+            strings = {
+                "hasLabel(name)",
+                "hasLabel(within(name,'a'))",
+                "values(name)",
+                "out(name)",
+                "mergeV([(T.label):name])"
+            })
     void refusesAnUnpairedSurrogateInAName(String step) {
-        assertThatThrownBy(() -> Query.fromScript("g.V()." + step, Map.of("name", "x\ud800"))).hasMessageContaining("unpaired UTF-16 surrogate");
+        assertThatThrownBy(() -> Query.fromScript("g.V()." + step, Map.of("name", "x\ud800")))
+                .hasMessageContaining("unpaired UTF-16 surrogate");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "g.withSideEffect('Neptune#fts.endpoint','search').V()",
+                "g.with('Neptune#fts.queryType','match').V()",
+                "g.V().has('street','Neptune#fts main')"
+            })
+    void refusesAFullTextHint(String script) {
+        assertThatThrownBy(() -> Query.fromScript(script, Map.of())).hasMessageContaining("g.call('search'");
     }
 }
