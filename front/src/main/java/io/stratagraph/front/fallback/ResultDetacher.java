@@ -84,6 +84,7 @@ final class ResultDetacher {
             case Traverser<?> traverser -> new DefaultRemoteTraverser<>(detachValue(traverser.get()), traverser.bulk());
             case Path path -> detachPath(path);
             case Attachable<?> _ -> value;
+            case StoredVertex vertex when withProperties -> vertex.detachWithProperties();
             case Element _, Property<?> _ ->
                 withProperties ? DetachedFactory.<Object>detach(value, true) : ReferenceFactory.<Object>detach(value);
             case Map<?, ?> map -> {

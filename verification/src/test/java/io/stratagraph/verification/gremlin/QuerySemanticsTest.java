@@ -151,6 +151,24 @@ class QuerySemanticsTest {
         assertThat(runScript(client, "g.V('a4').values('phone')")).isEqualTo("[333]");
     }
 
+    @Test
+    void doesNotValidateThePropertiesOfAReturnedVertex() {
+        for (String source : SOURCES) {
+            runScript(client, CREATE_GRAPH);
+            Client session = driver.connect(UUID.randomUUID().toString());
+            try {
+                runScript(session, "g.tx().begin()");
+                assertThat(runScript(session, source + ".V('a4').property('reason','velocity')"))
+                        .isEqualTo("[v[a4]]");
+                runScript(client, "g.V('a4').property('region','uk')");
+                runScript(session, "g.tx().commit()");
+            } finally {
+                session.close();
+            }
+            assertThat(runScript(client, "g.V('a4').values().order()")).isEqualTo("[uk, velocity]");
+        }
+    }
+
     private static String runScript(Client target, String script) {
         return runScript(target, script, Map.of());
     }

@@ -1,5 +1,6 @@
 package io.stratagraph.front.fallback.structure;
 
+import io.stratagraph.front.query.DetachedElements;
 import io.stratagraph.front.query.TieBreaker;
 import io.stratagraph.front.query.VertexPropertyIds;
 import io.stratagraph.model.ElementId;
@@ -142,6 +143,15 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
         }
         registerExistence();
         return record;
+    }
+
+    /** Returns this vertex as a result, with its properties. Returning them is not a read, so it registers no read condition. */
+    public Vertex detachWithProperties() {
+        if (!loaded) {
+            graph.getElements().loadWithCohort(this);
+        }
+        return DetachedElements.toVertex(
+                record == null || removed ? new VertexRecord(id, label(), Map.of()) : record, true);
     }
 
     void registerExistence() {
@@ -336,7 +346,7 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
     public void remove() {
         if (!removed) {
             removed = true;
- dropIndex = graph.getDroppedVertexCount();
+            dropIndex = graph.getDroppedVertexCount();
             loaded = true;
             graph.dropVertex(id);
         }
