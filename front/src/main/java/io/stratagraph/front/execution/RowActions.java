@@ -13,9 +13,6 @@ import io.stratagraph.front.plan.PlanNode.UpdateSack;
 import io.stratagraph.front.plan.PlanNode.Where;
 import io.stratagraph.front.plan.value.EvaluationException;
 import io.stratagraph.front.plan.value.Values;
-import io.stratagraph.front.query.QueryLimits;
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.util.Collection;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -83,22 +80,11 @@ final class RowActions {
     }
 
     private static @Nullable Object applyOperator(UpdateSack update, @Nullable Object sack, @Nullable Object operand) {
-        Object result;
         try {
-            result = update.operator().apply(sack, operand);
+            return update.operator().apply(sack, operand);
         } catch (RuntimeException e) {
             throw EvaluationException.convert(e);
         }
-        // Repeated multiplication doubles the digits in each iteration of a loop. A digit takes less than 4 bits.
-        BigInteger digits = result instanceof BigDecimal decimal
-                ? decimal.unscaledValue()
-                : result instanceof BigInteger integer ? integer : BigInteger.ZERO;
-        if (digits.bitLength() > 4 * QueryLimits.MAX_NUMBER_DIGITS
-                || (result instanceof BigDecimal decimal
-                        && Math.abs((long) decimal.scale()) > QueryLimits.MAX_NUMBER_DIGITS)) {
-            throw QueryLimits.newLimitError("digits in a number", QueryLimits.MAX_NUMBER_DIGITS);
-        }
-        return result;
     }
 
     static @Nullable Object combineOperands(QueryContext context, Combine node, @Nullable Object[] operands) {

@@ -3,6 +3,7 @@ package io.stratagraph.front.query;
 import io.stratagraph.model.value.Dates;
 import io.stratagraph.model.value.GremlinValues;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import org.apache.tinkerpop.gremlin.process.traversal.Operator;
@@ -48,7 +49,20 @@ public record Reducer(Operator operator) implements BinaryOperator<@Nullable Obj
                 && NumberHelper.eitherAreNaN(left, right)) {
             return NumberHelper.isNaN(left) ? left : right;
         }
-        return operator.apply(left, right);
+        return checkDigitCount(operator.apply(left, right));
+    }
+
+    /** Repeated multiplication doubles the digits in each iteration of a loop. A digit takes less than 4 bits. */
+    private static @Nullable Object checkDigitCount(@Nullable Object result) {
+        BigInteger digits = result instanceof BigDecimal decimal
+                ? decimal.unscaledValue()
+                : result instanceof BigInteger integer ? integer : BigInteger.ZERO;
+        if (digits.bitLength() > 4 * QueryLimits.MAX_NUMBER_DIGITS
+                || (result instanceof BigDecimal decimal
+                        && Math.abs((long) decimal.scale()) > QueryLimits.MAX_NUMBER_DIGITS)) {
+            throw QueryLimits.newLimitError("digits in a number", QueryLimits.MAX_NUMBER_DIGITS);
+        }
+        return result;
     }
 
     private @Nullable Object selectExtremum(@Nullable Object left, @Nullable Object right, int order) {

@@ -69,6 +69,17 @@ class TraversalBuilderTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "g.withSack(3n).inject(1).repeat(sack(mult).by(sack())).times(16)",
+                "g.withSack(0.1m).inject(1).repeat(sack(mult).by(sack())).times(16)",
+                "g.inject(1..20000).unfold().fold(1n,mult)"
+            })
+    void limitsTheDigitsOfAComputedNumber(String script) {
+        assertThatThrownBy(() -> buildTraversal(script).iterate()).hasMessageContaining("10000 digits in a number");
+    }
+
     @Test
     void takesStrategyOptionsLiterally() {
         String option = "${sys:java.version}";
