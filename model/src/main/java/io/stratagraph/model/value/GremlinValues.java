@@ -1,6 +1,8 @@
 package io.stratagraph.model.value;
 
 import io.stratagraph.model.schema.IndexType;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.OffsetDateTime;
 import java.util.Collection;
 import java.util.Objects;
@@ -87,7 +89,35 @@ public final class GremlinValues {
         };
     }
 
-    /** Compares in the total order of {@code order()}, which spans all types. */
+    /**
+     * Returns a value that TinkerPop's comparator sorts as {@link #compareForOrder} sorts {@code value}. That comparator rounds one
+     * of two numbers of different types, which is not transitive, so the result has only numbers that it compares exactly.
+     */
+    public static Object toSortKey(Object value) {
+        return value instanceof String
+                ? value
+                : CanonicalValues.mapScalars(
+                        value,
+                        scalar -> CanonicalValues.canonicalize(
+                                scalar instanceof Number number ? widenNumber(number) : scalar));
+    }
+
+    /** Keeps the order of a {@code double} index. Beside a decimal, a double stands for its shortest decimal form, unless longs lie closer than doubles. */
+    private static Number widenNumber(Number number) {
+        double magnitude = Math.abs(number.doubleValue());
+        return switch (number) {
+            case BigDecimal _ -> number;
+            case BigInteger integer -> new BigDecimal(integer);
+            case Long integer when magnitude >= IndexType.DOUBLE_INTEGER_LIMIT -> BigDecimal.valueOf(integer);
+            case Float _, Double _
+            when magnitude >= IndexType.DOUBLE_INTEGER_LIMIT && magnitude <= 0x1p63 ->
+                new BigDecimal(number.doubleValue());
+            case Float _ -> Double.valueOf(number.doubleValue());
+            default -> number;
+        };
+    }
+
+    /** Compares in the total order of {@code order()}, which spans all types. Unlike a predicate, it rounds no number. */
     public static int compareForOrder(@Nullable Object left, @Nullable Object right) {
         if (left instanceof String first && right instanceof String second) {
             return first.compareTo(second);
@@ -99,7 +129,7 @@ public final class GremlinValues {
         return left instanceof Number first && right instanceof Number second && isIntegral(first) && isIntegral(second)
                 ? Long.compare(first.longValue(), second.longValue())
                 : GremlinValueComparator.ORDERABILITY.compare(
-                        CanonicalValues.canonicalizeNullable(left), CanonicalValues.canonicalizeNullable(right));
+                        left == null ? null : toSortKey(left), right == null ? null : toSortKey(right));
     }
 
     public static boolean isIntegral(@Nullable Object value) {

@@ -9,6 +9,7 @@ import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.ReadCondition;
+import java.math.BigDecimal;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class EdgeRangesTest {
     private static final Codec<ReadCondition> CONDITION_CODEC = Codecs.forType(ReadCondition.class);
@@ -124,5 +126,15 @@ class EdgeRangesTest {
 
     private static <T> T drawFrom(List<T> choices, Random random) {
         return choices.get(random.nextInt(choices.size()));
+    }
+
+    @Test
+    void coversAnEdgeThatAFilterPassesAfterRounding() {
+        AdjacencyQuery query =
+                createQuery(List.of(PropertyFilter.of("amount", Operator.GTE, new BigDecimal("19.99"))), null, 1);
+
+        assertThat(EdgeRanges.coversEdge(
+                        deriveCondition(query, null), Direction.IN, createEdge(1, Map.of("amount", 19.99f))))
+                .isTrue();
     }
 }

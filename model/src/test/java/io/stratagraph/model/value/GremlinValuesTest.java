@@ -112,6 +112,53 @@ class GremlinValuesTest {
     }
 
     @Test
+    void ordersNumbersOfAllTypesTransitively() {
+        List<Object> numbers = new ArrayList<>(List.of(
+                Double.NaN,
+                Float.NaN,
+                Double.POSITIVE_INFINITY,
+                Float.NEGATIVE_INFINITY,
+                -0.0f,
+                new BigDecimal("1e400")));
+        for (String text : List.of(
+                "0",
+                "19.99",
+                "19.9899999",
+                "16777216",
+                "16777217",
+                "1.7e18",
+                "1700000000000000001",
+                "9223372036854775807",
+                "1e23")) {
+            BigDecimal number = new BigDecimal(text);
+            numbers.addAll(List.of(
+                    number,
+                    number.floatValue(),
+                    number.doubleValue(),
+                    number.intValue(),
+                    number.longValue(),
+                    number.toBigInteger()));
+        }
+        for (UnaryOperator<Object> container : List.<UnaryOperator<Object>>of(value -> value, List::of)) {
+            List<Object> sorted = numbers.stream()
+                    .map(container)
+                    .sorted(GremlinValues::compareForOrder)
+                    .toList();
+            for (int first = 0; first < sorted.size(); first++) {
+                int expectedSign = 0;
+                for (int last = first + 1; last < sorted.size(); last++) {
+                    expectedSign = GremlinValues.compareForOrder(sorted.get(last - 1), sorted.get(last)) == 0
+                            ? expectedSign
+                            : -1;
+                    assertThat(Integer.signum(GremlinValues.compareForOrder(sorted.get(first), sorted.get(last))))
+                            .as("%s and %s", sorted.get(first), sorted.get(last))
+                            .isEqualTo(expectedSign);
+                }
+            }
+        }
+    }
+
+    @Test
     void ordersDatesThatUtcCannotRepresent() {
         assertThat(GremlinValues.compareForOrder(OffsetDateTime.MIN, OffsetDateTime.MAX))
                 .isNegative();

@@ -3,9 +3,11 @@ package io.stratagraph.verification.gremlin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.verification.cluster.TestCluster;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.Collections;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,7 @@ import org.apache.tinkerpop.gremlin.structure.Transaction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,6 +61,7 @@ class TieOrderTest {
                 indexes:
                   - {label: account, property: risk, type: long}
                   - {label: account, property: zone, type: long}
+                  - {label: plan, property: price, type: double}
                 edge_order:
                   - {label: paid, property: amount}
                 """);
@@ -100,6 +104,26 @@ class TieOrderTest {
     void pagesThroughVertices(int zoneCount, Order order) {
         assertOneSequence(source ->
                 source.V().has("account", "zone", P.lt(zoneCount)).order().by("risk", order));
+    }
+
+    @Test
+    void pagesThroughNumbersThatAreEqualAfterRounding() {
+        List<Object> prices = List.of(19.99f, 19.99, new BigDecimal("19.99"), 16_777_217, 16_777_216f, 16_777_216);
+        g.inject(Collections.nCopies(25, prices))
+                .unfold()
+                .unfold()
+                .as("price")
+                .addV("plan")
+                .property("price", __.select("price"))
+                .addE("billed")
+                .to(__.V(0))
+                .property("price", __.select("price"))
+                .iterate();
+
+        for (Order order : List.of(Order.asc, Order.desc)) {
+            assertOneSequence(source -> source.V().hasLabel("plan").order().by("price", order));
+            assertOneSequence(source -> source.V(0, 1).inE("billed").order().by("price", order));
+        }
     }
 
     private static void assertOneSequence(Function<GraphTraversalSource, GraphTraversal<?, ?>> sort) {

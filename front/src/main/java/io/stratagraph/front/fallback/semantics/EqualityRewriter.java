@@ -5,6 +5,7 @@ import io.stratagraph.front.plan.value.Values;
 import io.stratagraph.front.query.CanonicalPredicate;
 import io.stratagraph.model.value.CanonicalValues;
 import io.stratagraph.model.value.EquivalenceMap;
+import io.stratagraph.model.value.GremlinValues;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -93,12 +94,12 @@ final class EqualityRewriter {
             when sort.getLocalChildren().isEmpty() -> {
                 // Inside group(), the step has already derived its comparator from having no modulator.
                 OrderGlobalStep<?, ?> replacement = new OrderGlobalStep<>(sort.getTraversal());
-                MappedModulator.wrapModulators(replacement, CanonicalValues::canonicalize);
+                MappedModulator.wrapModulators(replacement, GremlinValues::toSortKey);
                 Steps.replaceStep(sort, replacement);
             }
-            case OrderGlobalStep<?, ?> sort -> MappedModulator.wrapModulators(sort, CanonicalValues::canonicalize);
+            case OrderGlobalStep<?, ?> sort -> MappedModulator.wrapModulators(sort, GremlinValues::toSortKey);
             case OrderLocalStep<?, ?> sort ->
-                MappedModulator.wrapModulators(sort, value -> new SortKey(CanonicalValues.canonicalize(value)));
+                MappedModulator.wrapModulators(sort, value -> new SortKey(GremlinValues.toSortKey(value)));
             case PathFilterStep<?> filter
             when filter.getLocalChildren().isEmpty() -> Steps.replaceStep(filter, new SimplePathStep(filter));
             case PathFilterStep<?> filter -> MappedModulator.wrapModulators(filter, CanonicalValues::canonicalize);
