@@ -94,8 +94,7 @@ final class Operators {
         return switch (node) {
             case Expand expand -> new WindowOperator(scope, input, new ExpandStep(scope, expand, false));
             case ExpandDistinct expand -> new WindowOperator(scope, input, new DistinctExpandStep(scope, expand));
-            case DropDominated filter ->
-                ScalarOperator.createOperator(scope, filter.children(), input, new DominanceAction(scope, filter));
+            case DropDominated filter -> new DominanceOperator(scope, filter, input);
             case Has has -> {
                 WindowOperator.Step step = window -> ElementSteps.filterElements(scope, has, window);
                 yield ElementSteps.getKeysToRead(scope.context, has.filter(), has.keys())

@@ -114,8 +114,10 @@ public sealed interface PlanNode {
     /**
      * Precedes an {@link Expand} with {@code bound}, for later steps that use only distinct results. It drops a row if
      * the bound of an earlier row with the same vertex and {@code history} admits all edges that its own does.
+     *
+     * @param mayReorder whether the bound of a later row counts too
      */
-    record DropDominated(Bound bound, HistoryUse history) implements PlanNode {
+    record DropDominated(Bound bound, HistoryUse history, boolean mayReorder) implements PlanNode {
         @Override
         public List<List<PlanNode>> children() {
             return List.of(bound.operand);

@@ -186,7 +186,7 @@ public final class Plans {
                 && !containsNode(operand, Plans::usesMoreThanValue);
     }
 
-    private static boolean usesMoreThanValue(PlanNode node) {
+    public static boolean usesMoreThanValue(PlanNode node) {
         return node instanceof Select
                 || node instanceof ReadPath
                 || node instanceof TestPath

@@ -114,6 +114,22 @@ class ExecutorWorkTest {
         assertThat(outcome.keyReadCount()).isLessThan(6L * DEGREE);
     }
 
+    /** One of the two comparisons meets the edges in the order in which each has a weaker bound than all before it. */
+    @ParameterizedTest
+    @CsvSource({"0, outE, inV, gt", "2, inE, outV, lt"})
+    void followsLaterEdgesInLinearWork(int start, String edges, String endpoint, String comparison) {
+        ScriptRunner chain = new ScriptRunner(3);
+        chain.commitWrites(transaction -> LongStream.range(0, 4_000)
+                .forEach(time -> transaction.addEdge(ScriptRunner.createEdge(time / 2_000, time / 2_000 + 1, time))));
+
+        Outcome outcome = chain.runScript(
+                "g.V(%d).%s().as('previous').repeat(%s().%s().where(%s('previous')).by('time').as('previous')).emit().dedup().count()"
+                        .formatted(start, edges, endpoint, edges, comparison));
+
+        assertThat(outcome.results()).containsExactly(2_000L);
+        assertThat(chain.request.getWorkUnits()).isLessThan(200_000);
+    }
+
     @Test
     void streamsRecordsThatTogetherExceedItsMemory() {
         ScriptRunner large = new ScriptRunner(2_400);

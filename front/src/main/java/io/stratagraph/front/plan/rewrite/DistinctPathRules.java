@@ -47,10 +47,33 @@ final class DistinctPathRules {
     static void pruneRows(List<PlanNode> plan, PlanUsage usage) {
         for (PlanNode node : plan) {
             if (node instanceof Dedup) {
-                pruneRows(plan, null, usage.hasSingleInput() ? FrontierRules.findRepeatingFrontier(plan) : 0);
+                pruneRows(
+                        plan,
+                        null,
+                        usage.hasSingleInput() ? FrontierRules.findRepeatingFrontier(plan) : 0,
+                        mayReorderRows(plan, usage));
                 return;
             }
         }
+    }
+
+    /** Returns whether the rows of {@code plan} have no defined order up to its last {@code dedup}, which may thus pass any of them. */
+    private static boolean mayReorderRows(List<PlanNode> plan, PlanUsage usage) {
+        boolean isSequence = usage.isInputSequence();
+        boolean hasOrderedStarts = !usage.hasSingleInput();
+        boolean followsDedup = false;
+        for (PlanNode node : plan) {
+            // With a list of ids, the step labels and sack of a result are those of the first start that reaches it.
+            if ((node instanceof Dedup && isSequence)
+                    || (hasOrderedStarts && followsDedup && Plans.containsNode(node, Plans::usesMoreThanValue))) {
+                return false;
+            }
+            followsDedup |= node instanceof Dedup;
+            isSequence |= Plans.definesSequence(node) || node instanceof PlanNode.Unfold;
+            hasOrderedStarts |=
+                    node instanceof PlanNode.Lookup lookup && lookup.ids().size() > 1;
+        }
+        return true;
     }
 
     /** Returns whether {@code node} is a result of these rules. */
@@ -59,7 +82,8 @@ final class DistinctPathRules {
     }
 
     /** Rewrites the loops, and the hops from {@code firstHopIndex} on. */
-    private static void pruneRows(List<PlanNode> plan, @Nullable HistoryUse useAtEnd, int firstHopIndex) {
+    private static void pruneRows(
+            List<PlanNode> plan, @Nullable HistoryUse useAtEnd, int firstHopIndex, boolean mayReorder) {
         @Nullable HistoryUse[] usesAfter = new HistoryUse[plan.size()];
         HistoryUse use = useAtEnd;
         for (int index = plan.size() - 1; index >= 0; index--) {
@@ -73,18 +97,19 @@ final class DistinctPathRules {
             }
             if (plan.get(position) instanceof Repeat loop && !Plans.isStateful(loop)) {
                 List<PlanNode> body = new ArrayList<>(loop.body());
-                pruneRows(body, addUses(usesAfter[index], loop.children()), 0);
+                pruneRows(body, addUses(usesAfter[index], loop.children()), 0, mayReorder);
                 plan.set(position, new Repeat(loop.name(), body, loop.before(), loop.after(), loop.inputLimit()));
             } else if (index >= firstHopIndex) {
                 List<PlanNode> conditions = findConditions(plan, position);
                 HistoryUse rowUse = overwriteLabels(usesAfter[index + conditions.size()], conditions);
-                insertedCount += rowUse != null && rewriteHop(plan, position, conditions, rowUse) ? 1 : 0;
+                insertedCount += rowUse != null && rewriteHop(plan, position, conditions, rowUse, mayReorder) ? 1 : 0;
             }
         }
     }
 
     /** Returns whether it has inserted a node. {@code use} is that of the steps after {@code conditions}. */
-    private static boolean rewriteHop(List<PlanNode> plan, int index, List<PlanNode> conditions, HistoryUse use) {
+    private static boolean rewriteHop(
+            List<PlanNode> plan, int index, List<PlanNode> conditions, HistoryUse use, boolean mayReorder) {
         if (plan.get(index) instanceof Expand expand && expand.bound() != null) {
             Bound bound = expand.bound();
             boolean isMonotonic =
@@ -93,7 +118,7 @@ final class DistinctPathRules {
                             && bound.comparison() != Compare.eq
                             && bound.comparison() != Compare.neq;
             if (isMonotonic) {
-                plan.add(index, new DropDominated(bound, use));
+                plan.add(index, new DropDominated(bound, use, mayReorder));
             }
             return isMonotonic;
         }
