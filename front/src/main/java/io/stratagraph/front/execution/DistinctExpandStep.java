@@ -34,6 +34,10 @@ final class DistinctExpandStep implements WindowOperator.Step {
     private static final class Remainder {
         List<Object> items = List.of();
 
+        /** One item that has passed. Later rows test it too, so that an error that is due to a row does not go unnoticed. */
+        @Nullable
+        Object passedItem;
+
         /** False until the whole list has been tested, and afterwards if an item did not fit into the memory limit. */
         boolean isComplete;
     }
@@ -220,7 +224,12 @@ final class DistinctExpandStep implements WindowOperator.Step {
             }
             for (; itemIndex < items.size() && items.getInvocation(itemIndex) <= row && !output.isFull(); itemIndex++) {
                 Object item = Objects.requireNonNull(items.getValue(itemIndex));
-                if (items.getInvocation(itemIndex) == row && emitItem(item, output) != Verdict.PASSES) {
+                if (items.getInvocation(itemIndex) != row) {
+                    continue;
+                }
+                if (emitItem(item, output) == Verdict.PASSES) {
+                    remainder.passedItem = item;
+                } else {
                     retainItem(remainder, item);
                 }
             }
@@ -247,11 +256,17 @@ final class DistinctExpandStep implements WindowOperator.Step {
                 Object item = remaining.get(testedCount);
                 if (emitItem(item, output) == Verdict.PASSES) {
                     changeMemory(-Values.estimateBytes(item));
+                    remainder.passedItem = item;
                 } else {
                     remaining.set(keptCount++, item);
                 }
             }
             if (testedCount == remaining.size()) {
+                Object passedItem = remainder.passedItem;
+                if (passedItem != null
+                        && testItem(passedItem, extendPath(passedItem), window.getSack(row)) == Verdict.UNKNOWN) {
+                    emitItem(passedItem, output);
+                }
                 if (keptCount < testedCount) {
                     remaining.subList(keptCount, testedCount).clear();
                 }
@@ -262,14 +277,18 @@ final class DistinctExpandStep implements WindowOperator.Step {
         /** Moves the current row to {@code item}, unless that fails a condition. */
         private Verdict emitItem(Object item, TraverserBatch output) {
             scope.context.recordWork(1);
-            PathNode rowPath = window.getPath(row);
-            PathNode path = rowPath == null ? null : rowPath.moveTo(item);
+            PathNode path = extendPath(item);
             Verdict verdict = testItem(item, path, window.getSack(row));
             hasUnknownVerdict |= verdict == Verdict.UNKNOWN;
             if (verdict != Verdict.FAILS) {
                 output.addRow(item, window.getInvocation(row), window.getBulk(row), path, window.getSack(row));
             }
             return verdict;
+        }
+
+        private @Nullable PathNode extendPath(Object item) {
+            PathNode rowPath = window.getPath(row);
+            return rowPath == null ? null : rowPath.moveTo(item);
         }
 
         private void finishRow() {

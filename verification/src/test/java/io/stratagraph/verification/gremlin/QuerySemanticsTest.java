@@ -1,6 +1,7 @@
 package io.stratagraph.verification.gremlin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.verification.cluster.TestCluster;
 import java.nio.file.Files;
@@ -166,6 +167,22 @@ class QuerySemanticsTest {
                 session.close();
             }
             assertThat(runScript(client, "g.V('a4').values().order()")).isEqualTo("[uk, velocity]");
+        }
+    }
+
+    @Test
+    void failsForAnInvalidOperandOfARowThatReachesNoNewEdge() {
+        runScript(client, CREATE_GRAPH);
+        runScript(
+                client,
+                "g.E().property('amount',1).iterate(); g.V('a4').addE('paid').to(V('a2')).property('amount','text')");
+        String steps =
+                ".V('a1','a4').outE('paid').as('previous').repeat(inV().outE().where(math('_ - previous').by('amount').is(0)).as('previous')).emit().dedup().count()";
+
+        assertThat(runScript(client, "g" + steps + ".explain()")).contains("ExpandDistinct");
+        for (String source : SOURCES) {
+            assertThatThrownBy(() -> runScript(client, source + steps))
+                    .hasMessageContaining("must resolve to a Number");
         }
     }
 
