@@ -13,12 +13,18 @@ record InterruptibleRegex(Pattern pattern, boolean negated) implements PBiPredic
     private static final int MAX_PATTERN_LENGTH = 10_000;
     private static final int YIELD_INTERVAL = 1 << 20;
 
+    /** A match can take many steps between two of its {@link RegexCheckpoints}, so one counts as this many characters. */
+    private static final int CHECKPOINT_WEIGHT = 1 << 10;
+
     static P<Object> createPredicate(String expression, boolean negated) {
         if (expression.length() > MAX_PATTERN_LENGTH) {
             throw QueryLimits.newLimitError("characters in a regular expression", MAX_PATTERN_LENGTH);
         }
         try {
-            return new P<>(new InterruptibleRegex(Pattern.compile(expression), negated), expression);
+            String validExpression = Pattern.compile(expression).pattern();
+            return new P<>(
+                    new InterruptibleRegex(Pattern.compile(RegexCheckpoints.insertInto(validExpression)), negated),
+                    expression);
         } catch (PatternSyntaxException e) {
             throw StratagraphException.invalidRequest("invalid regular expression: " + e.getDescription());
         }
@@ -27,7 +33,10 @@ record InterruptibleRegex(Pattern pattern, boolean negated) implements PBiPredic
     @Override
     public boolean test(@Nullable Object value, @Nullable Object expression) {
         return value instanceof String text
-                && pattern.matcher(new InterruptibleText(text)).find() != negated;
+                && pattern.matcher(new InterruptibleText(text))
+                                .useTransparentBounds(true)
+                                .find()
+                        != negated;
     }
 
     @Override
@@ -53,20 +62,27 @@ record InterruptibleRegex(Pattern pattern, boolean negated) implements PBiPredic
             this.text = text;
         }
 
-        @Override
         @SuppressWarnings("ThreadPriorityCheck") // Virtual threads are not time-sliced.
-        public char charAt(int index) {
-            if (++accessCount % YIELD_INTERVAL == 0) {
+        private void recordAccesses(int count) {
+            accessCount += count;
+            if (accessCount >= YIELD_INTERVAL) {
+                accessCount = 0;
                 Thread.yield();
                 if (Thread.interrupted()) {
                     throw new TraversalInterruptedException();
                 }
             }
+        }
+
+        @Override
+        public char charAt(int index) {
+            recordAccesses(1);
             return text.charAt(index);
         }
 
         @Override
         public int length() {
+            recordAccesses(Thread.currentThread().isInterrupted() ? YIELD_INTERVAL : CHECKPOINT_WEIGHT);
             return text.length();
         }
 
