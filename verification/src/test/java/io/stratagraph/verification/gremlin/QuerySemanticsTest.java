@@ -186,6 +186,24 @@ class QuerySemanticsTest {
         }
     }
 
+    @Test
+    void fillsTheLimitOfAnIndexSearchWhoseHitsAWriteDisqualifies() {
+        for (String source : SOURCES) {
+            runScript(client, CREATE_GRAPH);
+            runScript(
+                    client,
+                    "g.inject(0..9).unfold().as('n').addV('group').as('g').union(identity(),identity(),identity()).addV('account').property('risk',select('n')).addE('in').to('g').iterate()");
+
+            assertThat(
+                            runScript(
+                                    client,
+                                    source
+                                            + ".V().has('account','risk',lt(10)).limit(10).sideEffect(out('in').in('in').property('risk',99)).count()"))
+                    .as(source)
+                    .isEqualTo("[10]");
+        }
+    }
+
     private static String runScript(Client target, String script) {
         return runScript(target, script, Map.of());
     }
