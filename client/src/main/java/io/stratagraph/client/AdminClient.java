@@ -21,6 +21,10 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 public final class AdminClient {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration CLUSTER_ID_TIMEOUT = Duration.ofSeconds(15);
+    private static final String CLUSTER_ID_PATH = "/admin/" + AdminProtocol.CLUSTER_ID_OPERATION;
+    private static final Duration PROBE_INTERVAL = Duration.ofSeconds(2);
     private static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(10);
     /** Credentials, role, a path that the server lacks, or another cluster: no other request body would fare better. */
     private static final Set<Integer> ACCESS_STATUSES = Set.of(401, 403, 404, 421);
@@ -54,6 +60,7 @@ public final class AdminClient {
 
     private record ErrorResponse(@Nullable String message) {}
 
+    private final ServerProbe probe = new ServerProbe(this::sendProbe);
     private final HttpClient http;
     private final String scheme;
     private final NodeAddress endpoint;
@@ -109,11 +116,7 @@ public final class AdminClient {
      */
     public AdminClient bindToCluster() {
         String id = new String(
-                postRequest(
-                        "/admin/" + AdminProtocol.CLUSTER_ID_OPERATION,
-                        "application/octet-stream",
-                        new byte[0],
-                        CLUSTER_ID_TIMEOUT),
+                postRequest(CLUSTER_ID_PATH, "application/octet-stream", new byte[0], CLUSTER_ID_TIMEOUT),
                 StandardCharsets.UTF_8);
         if (!id.matches("\\p{XDigit}{16}")) {
             throw new CommandException("endpoint=%s did not respond with a cluster id".formatted(endpoint));
@@ -180,7 +183,7 @@ public final class AdminClient {
                 JsonNode.class);
     }
 
-    private byte[] postRequest(String path, String contentType, byte[] body, @Nullable Duration timeout) {
+    private HttpRequest createRequest(String path, String contentType, byte[] body, @Nullable Duration timeout) {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(scheme + "://" + endpoint + path))
                 .header("Content-Type", contentType)
                 .header("Accept", PLAIN_JSON)
@@ -195,9 +198,46 @@ public final class AdminClient {
         if (clusterId != null) {
             request.header(AdminProtocol.CLUSTER_ID_HEADER, clusterId.toString());
         }
+        return request.build();
+    }
+
+    /** Waits for the response only while the server responds to probes, since a paused process leaves its connections open. */
+    private HttpResponse<byte[]> sendRequest(HttpRequest request) throws IOException, InterruptedException {
+        CompletableFuture<HttpResponse<byte[]>> response =
+                http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
+        try {
+            while (true) {
+                try {
+                    return response.get(PROBE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+                } catch (TimeoutException pending) {
+                    if (probe.pollTimeout()) {
+                        throw new IOException(
+                                "no response to a probe within timeoutSeconds=" + CLUSTER_ID_TIMEOUT.toSeconds(),
+                                pending);
+                    }
+                }
+            }
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof IOException failure ? failure : new IOException(e);
+        } finally {
+            response.cancel(true);
+        }
+    }
+
+    private CompletableFuture<?> sendProbe() {
+        return http.sendAsync(
+                createRequest(CLUSTER_ID_PATH, "application/octet-stream", new byte[0], CLUSTER_ID_TIMEOUT),
+                HttpResponse.BodyHandlers.discarding());
+    }
+
+    private byte[] postRequest(String path, String contentType, byte[] body, @Nullable Duration timeout) {
+        if (probe.isStillUnresponsive()) {
+            throw StratagraphException.retryable(
+                    "The front server at endpoint=%s does not respond".formatted(endpoint));
+        }
         HttpResponse<byte[]> response;
         try {
-            response = http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+            response = sendRequest(createRequest(path, contentType, body, timeout));
         } catch (ConnectException | HttpConnectTimeoutException e) {
             throw StratagraphException.retryable(
                     "No front server accepts connections at endpoint=%s; check --endpoint and that the cluster runs"

@@ -3,6 +3,7 @@ package io.stratagraph.client;
 import io.stratagraph.model.CommandException;
 import io.stratagraph.model.StratagraphException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -19,16 +20,17 @@ public final class Retries {
         return callWithRetries(DEFAULT_TIMEOUT, _ -> {}, attempt);
     }
 
-    /** Throws the last failure after {@code timeout}. {@code retryListener} receives each earlier one. */
+    /** Throws the last failure {@code timeout} after the first, so that a slow failure is retried too. {@code retryListener} receives each earlier one. */
     public static <R> R callWithRetries(
             Duration timeout, Consumer<StratagraphException> retryListener, Supplier<R> attempt) {
-        long startNanos = System.nanoTime();
+        Long firstFailureNanos = null;
         long backoffMillis = FIRST_BACKOFF_MILLIS;
         while (true) {
             try {
                 return attempt.get();
             } catch (StratagraphException e) {
-                if (!e.getCode().isTransient() || System.nanoTime() - startNanos > timeout.toNanos()) {
+                firstFailureNanos = Objects.requireNonNullElseGet(firstFailureNanos, System::nanoTime);
+                if (!e.getCode().isTransient() || System.nanoTime() - firstFailureNanos > timeout.toNanos()) {
                     throw e;
                 }
                 retryListener.accept(e);

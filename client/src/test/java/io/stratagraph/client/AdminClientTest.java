@@ -10,11 +10,15 @@ import io.stratagraph.runtime.NodeAddress;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class AdminClientTest {
     private record Response(int status, String body) {}
@@ -47,6 +51,31 @@ class AdminClientTest {
         responses.add(new Response(502, "<h1>502 Bad Gateway</h1>"));
         responses.add(new Response(200, "done"));
         assertThat(client.callWithRetries("load", new byte[0])).asString(UTF_8).isEqualTo("done");
+    }
+
+    /** A listening socket that accepts nothing behaves like a paused process. */
+    @Test
+    @Timeout(60)
+    void continuesOnAnotherServerWhenOneIsPaused() throws IOException {
+        try (ServerSocket paused = new ServerSocket(0, 10, InetAddress.ofLiteral("127.0.0.1"))) {
+            FrontServers servers = new FrontServers(
+                    List.of(new AdminClient(new NodeAddress("127.0.0.1", paused.getLocalPort())), client));
+            responses.add(new Response(200, "done"));
+
+            byte[] response = Retries.callWithRetries(
+                    Duration.ofSeconds(3),
+                    _ -> {},
+                    () -> servers.callServer(0, front -> front.call("load", new byte[0])));
+
+            assertThat(response).asString(UTF_8).isEqualTo("done");
+        }
+    }
+
+    @Test
+    void readsLongMapKeysAndNumbers() {
+        String data = "[{\"%s\":%s}]".formatted("k".repeat(60_000), "7".repeat(2_000));
+        responses.add(new Response(200, "{\"result\":{\"data\":%s}}".formatted(data)));
+        assertThat(client.runQuery("g.V().valueMap()")).hasToString(data);
     }
 
     /** The loader takes a {@code StratagraphException} for a bad row, and would report every row. */

@@ -151,10 +151,10 @@ public final class ClusterSnapshot implements SnapshotSource, AutoCloseable {
                     FAILOVER_TIMEOUT,
                     _ -> {},
                     () -> connection.servers().callServer(0, server -> server.call(operation, body)));
-        } catch (StratagraphException e) {
+        } catch (StratagraphException | CommandException e) {
             connection
                     .progressListener()
-                    .accept("Ignoring the failure of operation=%s: %s".formatted(operation, e.getDetail()));
+                    .accept("Ignoring the failure of operation=%s: %s".formatted(operation, e.getMessage()));
         }
     }
 

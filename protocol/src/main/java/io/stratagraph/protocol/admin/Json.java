@@ -1,7 +1,9 @@
 package io.stratagraph.protocol.admin;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,6 +18,16 @@ import java.nio.file.Path;
 public final class Json {
     public static final ObjectMapper MAPPER =
             new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+    /** The server bounds a response, whose map keys and numbers can be as long as any stored value. */
+    private static final JsonFactory RESPONSE_FACTORY = JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNameLength(Integer.MAX_VALUE)
+                    .maxNumberLength(Integer.MAX_VALUE)
+                    .maxStringLength(Integer.MAX_VALUE)
+                    .build())
+            .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+            .build();
 
     @JsonIgnoreProperties(ignoreUnknown = true)
     private record VersionedFile(int formatVersion) {}
@@ -38,7 +50,7 @@ public final class Json {
 
     /** Ignores unknown fields. Each number in a {@link JsonNode} is written back with the same digits and sign. */
     public static <T> T readResponse(byte[] json, Class<T> type) throws IOException {
-        try (JsonParser parser = new JsonParserDelegate(MAPPER.createParser(json)) {
+        try (JsonParser parser = new JsonParserDelegate(RESPONSE_FACTORY.createParser(json)) {
             // A double rounds long fractions, and a decimal has no negative zero.
             @Override
             public NumberTypeFP getNumberTypeFP() throws IOException {
