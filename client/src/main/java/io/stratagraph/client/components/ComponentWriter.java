@@ -5,6 +5,7 @@ import io.stratagraph.client.Retries;
 import io.stratagraph.client.snapshot.ClusterSnapshot;
 import io.stratagraph.client.snapshot.VertexNumbering;
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.load.PropertyBatch;
 import java.io.IOException;
 import java.time.Duration;
@@ -31,19 +32,40 @@ public record ComponentWriter(Components components, String propertyKey) {
                 batchCount,
                 connection.parallelism() > 0 ? connection.parallelism() : DEFAULT_PARALLELISM,
                 batchIndex -> {
-                    byte[] request = PropertyBatch.CODEC.toBytes(createBatch(targets, batchIndex * BATCH_VERTEX_COUNT));
-                    return Retries.callWithRetries(
-                            RETRY_TIMEOUT,
-                            _ -> {},
-                            () -> connection
-                                    .servers()
-                                    .callServer(batchIndex, server -> server.call(PropertyBatch.OPERATION, request)));
+                    sendBatch(connection, batchIndex, createBatch(targets, batchIndex * BATCH_VERTEX_COUNT));
+                    return batchIndex;
                 },
                 finishedCount -> connection
                         .progressListener()
                         .accept("Writing the property: %d of %d batches finished"
                                 .formatted(finishedCount, batchCount)));
         return targets.length - components.getSummary().vertexCount();
+    }
+
+    /** Halves a batch that is refused, as one of large vertices is. */
+    private void sendBatch(ClusterSnapshot.Connection connection, int affinity, PropertyBatch batch) {
+        byte[] request = PropertyBatch.CODEC.toBytes(batch);
+        try {
+            Retries.callWithRetries(
+                    RETRY_TIMEOUT,
+                    _ -> {},
+                    () -> connection
+                            .servers()
+                            .callServer(affinity, server -> server.call(PropertyBatch.OPERATION, request)));
+        } catch (StratagraphException refusal) {
+            int count = batch.assignments().size();
+            if (refusal.getCode().isTransient() || count == 1) {
+                throw refusal;
+            }
+            sendBatch(
+                    connection,
+                    affinity,
+                    new PropertyBatch(propertyKey, batch.assignments().subList(0, count / 2)));
+            sendBatch(
+                    connection,
+                    affinity,
+                    new PropertyBatch(propertyKey, batch.assignments().subList(count / 2, count)));
+        }
     }
 
     private PropertyBatch createBatch(int[] targets, int start) {

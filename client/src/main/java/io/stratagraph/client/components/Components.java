@@ -5,6 +5,7 @@ import io.stratagraph.model.ElementId;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,11 @@ import org.jspecify.annotations.Nullable;
  * <b>representative</b>, the member with the lowest id, so its name does not depend on the run or on the cluster's layout.
  */
 public final class Components {
+    /** The order of {@link ElementId} is that of encoded keys, which from 128 bytes on is not by length. */
+    private static final Comparator<ElementId> ID_ORDER = Comparator.<ElementId>comparingInt(
+                    id -> id.isString() ? ElementId.CODEC.toBytes(id).length : 0)
+            .thenComparing(Comparator.naturalOrder());
+
     private static final int NO_VERTEX = -1;
 
     /** The totals of a run. {@code vertexCount} counts the members of the listed components. */
@@ -54,7 +60,7 @@ public final class Components {
             }
         }
         representatives.unstableSort((int left, int right) -> sizes[left] == sizes[right]
-                ? vertices.getId(left).compareTo(vertices.getId(right))
+                ? ID_ORDER.compare(vertices.getId(left), vertices.getId(right))
                 : Integer.compare(sizes[right], sizes[left]));
         int largestSize = representatives.isEmpty() ? 0 : sizes[representatives.getInt(0)];
         summary = new Summary(representatives.size(), memberCount, largestSize, hubs.cardinality(), edgeCount);
@@ -66,7 +72,7 @@ public final class Components {
         ElementId lowestId = vertices.getId(root);
         for (int member = nextMembers[root]; member != root; member = nextMembers[member]) {
             ElementId id = vertices.getId(member);
-            if (id.compareTo(lowestId) < 0) {
+            if (ID_ORDER.compare(id, lowestId) < 0) {
                 lowestId = id;
                 representative = member;
             }

@@ -52,6 +52,22 @@ class ComponentFinderTest {
     }
 
     @Test
+    void namesAComponentAfterTheShortestOfLongIds() throws Exception {
+        List<ElementId> ids = List.of(ElementId.of("b".repeat(200)), ElementId.of("a".repeat(256)));
+        MemorySnapshot snapshot = new MemorySnapshot(
+                ids.stream()
+                        .map(id -> new VertexRecord(id, "account", Map.of()))
+                        .toList(),
+                List.of(createEdge(ids.get(0), "a", ids.get(1))));
+
+        assertThat(printCsv(snapshot, new ComponentFinder.Options(List.of("a"), 5, 1, null))
+                        .lines()
+                        .skip(1))
+                .hasSize(2)
+                .allMatch(line -> line.startsWith("b"));
+    }
+
+    @Test
     void keepsFormulasAsTextAndIdsDistinct() throws Exception {
         List<VertexRecord> vertices = Stream.of(
                         ElementId.of(-7),
