@@ -13,9 +13,11 @@ import io.stratagraph.protocol.load.LoadRow;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,26 +50,23 @@ record RowWriter(GraphTransaction transaction) {
         if (rows.isEmpty()) {
             return CompletableFuture.completedFuture(LoadResult.EMPTY);
         }
-        List<ElementId> ids = rows.stream().map(LoadRow.VertexRow::id).toList();
+        Map<ElementId, List<LoadRow.VertexRow>> rowsById = rows.stream()
+                .collect(Collectors.groupingBy(LoadRow.VertexRow::id, LinkedHashMap::new, Collectors.toList()));
+        List<ElementId> ids = List.copyOf(rowsById.keySet());
         return transaction
                 .getPrefetchReader()
                 .readVertices(ids, VertexQuery.WHOLE)
                 .thenApply(storedVertices -> {
                     Map<String, Long> multiValuedCounts = new TreeMap<>();
-                    Map<ElementId, VertexRecord> merged = LinkedHashMap.newLinkedHashMap(rows.size());
-                    for (int index = 0; index < rows.size(); index++) {
-                        VertexRecord current = merged.getOrDefault(ids.get(index), storedVertices.get(index));
-                        merged.put(ids.get(index), merger.mergeVertex(current, rows.get(index)));
-                        if (storedVertices.get(index) != null) {
-                            registerReads(rows.get(index));
+                    for (int index = 0; index < ids.size(); index++) {
+                        VertexRecord stored = storedVertices.get(index);
+                        List<LoadRow.VertexRow> vertexRows = Objects.requireNonNull(rowsById.get(ids.get(index)));
+                        VertexRecord vertex = merger.mergeVertex(stored, vertexRows.toArray(LoadRow.VertexRow[]::new));
+                        if (stored != null) {
+                            vertexRows.forEach(this::registerReads);
                         }
-                    }
-                    for (int index = 0; index < rows.size(); index++) {
-                        VertexRecord vertex = merged.remove(ids.get(index));
-                        if (vertex != null) {
-                            writeVertex(storedVertices.get(index), vertex);
-                            countMultiValuedKeys(storedVertices.get(index), vertex, multiValuedCounts);
-                        }
+                        writeVertex(stored, vertex);
+                        countMultiValuedKeys(stored, vertex, multiValuedCounts);
                     }
                     return new LoadResult(multiValuedCounts.entrySet().stream()
                             .map(count -> new LoadResult.MultiValuedCount(count.getKey(), count.getValue()))
@@ -131,7 +130,6 @@ record RowWriter(GraphTransaction transaction) {
         }
         vertex.properties().forEach((key, values) -> {
             if (!values.equals(stored.getValues(key))) {
-
                 transaction.setProperty(vertex.id(), key, values);
             }
         });

@@ -12,7 +12,9 @@ import io.stratagraph.protocol.load.LoadRow.Property;
 import io.stratagraph.protocol.load.LoadRow.VertexRow;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class RowMergerTest {
     private static final ElementId ID = ElementId.of("v");
@@ -41,6 +43,47 @@ class RowMergerTest {
                 .hasMessageContaining("--update-single");
         assertThat(REPLACING.mergeVertex(vertex, createRow(true, 2)).getValues("x"))
                 .containsExactly(PropertyValue.of(2));
+    }
+
+    @Test
+    void distinguishesNumbersThatAreEqualOnlyAfterRounding() {
+        VertexRecord vertex = STRICT.mergeVertex(null, createRow(true, 1.2345679E8f));
+
+        assertThat(REPLACING.mergeVertex(vertex, createRow(true, 123456789)).getValues("x"))
+                .containsExactly(PropertyValue.of(123456789));
+        assertThat(STRICT.mergeVertex(vertex, createRow(false, 123456789)).getValues("x"))
+                .hasSize(2);
+        assertThatThrownBy(() -> STRICT.mergeVertex(vertex, createRow(true, 123456789)))
+                .hasMessageContaining("--update-single");
+    }
+
+    @Test
+    void changesTheTypeOfAnEqualNumberOnlyOnRequest() {
+        VertexRecord vertex = STRICT.mergeVertex(null, createRow(true, 5.0));
+
+        assertThat(STRICT.mergeVertex(vertex, createRow(true, 5))).isEqualTo(vertex);
+        assertThat(REPLACING.mergeVertex(vertex, createRow(true, 5)).getValues("x"))
+                .containsExactly(PropertyValue.of(5));
+    }
+
+    @Test
+    @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void mergesALargeArrayInLinearTime() {
+        VertexRow row = createRow(
+                false, IntStream.range(0, 300_000).mapToObj(Integer::toString).toArray());
+
+        assertThat(STRICT.mergeVertex(STRICT.mergeVertex(null, row), row).getValues("x"))
+                .hasSize(300_000);
+    }
+
+    @Test
+    @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void mergesManyRowsOfOneVertexInLinearTime() {
+        VertexRow[] rows = IntStream.range(0, 300_000)
+                .mapToObj(number -> createRow(false, number / 2))
+                .toArray(VertexRow[]::new);
+
+        assertThat(STRICT.mergeVertex(null, rows).getValues("x")).hasSize(150_000);
     }
 
     @Test
