@@ -8,6 +8,7 @@ import io.stratagraph.protocol.load.LoadBatch;
 import io.stratagraph.protocol.load.LoadResult;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -15,6 +16,9 @@ import java.util.function.Function;
 /** Sends batches to all front servers, and resends them until they are applied or refused for good. Thread-safe. */
 public final class BatchSender {
     private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
+
+    /** Per front server, which must receive a batch before it can refuse it. A larger batch is sent alone. */
+    private static final int MAX_BYTES_IN_FLIGHT = 16 << 20;
 
     private final List<Function<LoadBatch, LoadResult>> servers;
     private final AtomicInteger nextServer = new AtomicInteger();
@@ -37,9 +41,23 @@ public final class BatchSender {
     public static BatchSender forOperation(
             List<AdminClient> servers, String operation, Function<LoadBatch, byte[]> encoder) {
         return new BatchSender(servers.stream()
-                .<Function<LoadBatch, LoadResult>>map(
-                        server -> batch -> LoadResult.CODEC.fromBytes(server.call(operation, encoder.apply(batch))))
+                .map(server -> createCaller(server, operation, encoder))
                 .toList());
+    }
+
+    private static Function<LoadBatch, LoadResult> createCaller(
+            AdminClient server, String operation, Function<LoadBatch, byte[]> encoder) {
+        Semaphore freeBytes = new Semaphore(MAX_BYTES_IN_FLIGHT, true);
+        return batch -> {
+            byte[] body = encoder.apply(batch);
+            int byteCount = Math.min(body.length, MAX_BYTES_IN_FLIGHT);
+            freeBytes.acquireUninterruptibly(byteCount);
+            try {
+                return LoadResult.CODEC.fromBytes(server.call(operation, body));
+            } finally {
+                freeBytes.release(byteCount);
+            }
+        };
     }
 
     int getServerCount() {

@@ -26,7 +26,8 @@ public final class LoadOperation {
         LoadBatch batch = AdminOperation.decodeRequest(LoadBatch.CODEC, request);
         RowsByKind rows = RowsByKind.of(batch.rows());
         RowMerger merger = new RowMerger(batch.replacesSingleValues());
-        return transactions.runWrite(
+        return BatchTransactions.runWrite(
+                transactions,
                 context,
                 transaction ->
                         new RowWriter(transaction).mergeRows(rows, merger).thenApply(LoadResult.CODEC::toBytes));

@@ -70,7 +70,8 @@ public final class RestoreOperations {
 
     private CompletableFuture<byte[]> applyBatch(RequestContext context, RestoreBatch batch) {
         RowsByKind rows = RowsByKind.of(batch.rows());
-        return transactions.runWrite(
+        return BatchTransactions.runWrite(
+                transactions,
                 context,
                 transaction -> new RestoreMarker(transaction)
                         .readDigest()

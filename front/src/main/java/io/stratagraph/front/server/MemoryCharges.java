@@ -4,7 +4,7 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.work.MemoryPool;
 
 /** The charges for what has a limit of its own, such as a request's size or a transaction's writes. */
-final class MemoryCharges {
+public final class MemoryCharges {
     /** The objects of a small request. */
     private static final int REQUEST_OVERHEAD_BYTES = 2 << 10;
 
@@ -14,7 +14,12 @@ final class MemoryCharges {
 
     /** Caps {@code byteCount} so that one request within its limits runs on any heap, whose unaccounted share takes the rest. */
     static long limitCharge(MemoryPool pool, long byteCount) {
-        return Math.min(byteCount, pool.getMaxBytes() / 3);
+        return limitCharge(pool.getMaxBytes(), byteCount);
+    }
+
+    /** Like the other overload, for a pool of {@code poolBytes}. */
+    public static long limitCharge(long poolBytes, long byteCount) {
+        return Math.min(byteCount, poolBytes / 3);
     }
 
     static long computeRequestCharge(MemoryPool pool, long messageBytes) {
