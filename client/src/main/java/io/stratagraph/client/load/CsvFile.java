@@ -30,7 +30,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class CsvFile implements AutoCloseable {
     private static final int MAX_TITLE_LINE_COUNT = 20;
+    private static final Pattern EXPORT_FILE_NAME = Pattern.compile("(vertices|edges)-\\d{5}-\\d{3,}\\.csv(\\.gz)?");
     private static final int BUFFER_SIZE = 1 << 20;
+
+    /** Keeps an unclosed quote from filling the heap. One field of an export can hold a whole vertex. */
+    private static final int MAX_FIELD_LENGTH = Math.clamp(Runtime.getRuntime().maxMemory() / 16, 16 << 20, 1 << 30);
 
     private final Path path;
     private final FileChannel channel;
@@ -50,13 +54,17 @@ final class CsvFile implements AutoCloseable {
             this.handler = new CsvRow.Handler(titleLineCount);
             this.rows = CsvReader.builder()
                     .fieldSeparator(separator)
+                    .maxBufferSize(MAX_FIELD_LENGTH)
                     .trimWhitespacesAroundQuotes(true)
                     .allowUnclosedQuote(false)
                     .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                     .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                     .build(handler, reader)
                     .iterator();
-            this.header = new CsvHeader(rows.next(), options);
+            this.header = new CsvHeader(
+                    rows.next(),
+                    options,
+                    EXPORT_FILE_NAME.matcher(path.getFileName().toString()).matches());
         } catch (IOException | UncheckedIOException | CsvParseException | StratagraphException exception) {
             channel.close();
             throw createError(titleLineCount + 1L, exception);

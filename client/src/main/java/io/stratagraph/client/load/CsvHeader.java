@@ -38,13 +38,19 @@ final class CsvHeader {
             List.of(ID, LABEL, FROM, TO, "~fromLabels", "~toLabels", ID_TYPE, FROM_TYPE, TO_TYPE, PROPERTIES);
 
     private static final String DEFAULT_EDGE_LABEL = "edge";
-    private static final Pattern TOTALS_ROW_ID = Pattern.compile("(?i)(?:(?:grand |sub)?totals?|sum):?");
+    private static final Pattern COLUMN_NAME = Pattern.compile("[\\p{L}_ :()\\[\\]]+");
+    private static final int MAX_CODE_LENGTH = 2;
+    private static final Pattern TOTALS_ROW_ID = Pattern.compile(
+            "(?iu)(?:(?:grand |sub[- ]?)?totals?|total g[eé]n[eé]ral|totale|totaal|sum|summe|gesamt(?:summe|ergebnis)?) ?:?");
 
     /** Distinct long ids become equal in this form, which would merge their vertices. */
-    private static final Pattern ROUNDED_ID = Pattern.compile("\\d(?:[.,]\\d+)?E\\+\\d\\d");
+    private static final Pattern ROUNDED_ID = Pattern.compile("(?i)-?\\d(?:[.,]\\d+E\\+?|E\\+)\\d{1,3}");
 
     private final CsvRow header;
     private final CsvOptions options;
+    /** The ids of an export are exact, whatever they look like. */
+    private final boolean isExport;
+
     private final boolean isEdgeFile;
     private final boolean readsEmptyStringAsBlank;
     private final Map<String, Integer> systemPositions = new HashMap<>();
@@ -53,7 +59,8 @@ final class CsvHeader {
     private final List<Integer> unnamedPositions = new ArrayList<>();
 
     /** Throws a {@code StratagraphException} that names the cause if {@code header} is invalid. */
-    CsvHeader(CsvRow header, CsvOptions options) {
+    CsvHeader(CsvRow header, CsvOptions options, boolean isExport) {
+        this.isExport = isExport;
         this.options = options;
         this.header = header;
         // A writer that quotes every field writes an absent value as "".
@@ -111,14 +118,40 @@ final class CsvHeader {
         return systemPositions.keySet();
     }
 
-    /** Returns whether {@code row} has the plain name of the id column, and most other names of this header. */
+    /** Returns whether {@code row} determines the label of its element. */
+    boolean hasLabel(CsvRow row) {
+        int position = systemPositions.getOrDefault(LABEL, Integer.MAX_VALUE);
+        return isEdgeFile
+                || options.columnNames().defaultLabel() != null
+                || (position < row.fields().size() && getField(row, position) != null);
+    }
+
+    /** Counts the column names too, since a batch repeats them for each row. */
+    long countCharacters(CsvRow row) {
+        return (long) row.characterCount() + header.characterCount();
+    }
+
+    /**
+     * Returns whether {@code row} has the plain name of the id column as a name. In another column it can be a value, such as the
+     * channel {@code email} or the country code {@code ID}, so the other fields decide.
+     */
     boolean isPlainHeader(CsvRow row) {
         String idName = options.columnNames().namesBySystemColumn().get(ID);
-        if (idName == null || row.fields().stream().noneMatch(idName::equalsIgnoreCase)) {
+        int namePosition = idName == null ? -1 : row.findUnescapedField(idName);
+        if (idName == null || namePosition < 0) {
             return false;
         }
+        int idPosition = Objects.requireNonNull(systemPositions.get(ID));
         Set<String> names = header.getNormalizedFields();
-        return 2 * row.getNormalizedFields().stream().filter(names::contains).count() > names.size();
+        long sharedNameCount =
+                row.getNormalizedFields().stream().filter(names::contains).count();
+        boolean hasId = idPosition < row.fields().size()
+                && !COLUMN_NAME
+                        .matcher(Objects.requireNonNullElse(row.fields().get(idPosition), ""))
+                        .matches();
+        return namePosition == idPosition
+                || 2 * sharedNameCount > names.size()
+                || (!hasId && (sharedNameCount > 1 || idName.length() > MAX_CODE_LENGTH));
     }
 
     /** Describes each way in which the file may be read differently from what its author intended. */
@@ -151,7 +184,7 @@ final class CsvHeader {
     /** Returns whether {@code row} is the header again in any spelling, as in files that were concatenated. */
     boolean isRepeatedIn(CsvRow row) {
         try {
-            CsvHeader other = new CsvHeader(row, options);
+            CsvHeader other = new CsvHeader(row, options, isExport);
             return other.systemPositions.equals(systemPositions)
                     && other.propertyColumns.equals(propertyColumns)
                     && other.readsEmptyStringAsBlank == readsEmptyStringAsBlank;
@@ -197,13 +230,11 @@ final class CsvHeader {
         ElementId id = getId(row, ID, ID_TYPE);
         String label = getLabel(row);
         if (label == null
-                && (systemPositions.containsKey(LABEL)
-                        || options.columnNames().namesBySystemColumn().containsKey(ID))
                 && TOTALS_ROW_ID
                         .matcher(Objects.requireNonNull(getSystemField(row, ID)))
                         .matches()) {
             throw invalidRequest(
-                    "the row looks like a spreadsheet's totals; delete it, or fill in its ~label if it is a vertex");
+                    "the row looks like a spreadsheet's totals; delete it, or give it a ~label field if it is a vertex");
         }
         String json = getSystemField(row, PROPERTIES);
         return new LoadRow.VertexRow(
@@ -249,7 +280,7 @@ final class CsvHeader {
         }
         String typeName = getSystemField(row, typeColumnName);
         if (typeName == null
-                && id.indexOf('+') >= 0
+                && !isExport
                 && !row.isFullyQuoted()
                 && ROUNDED_ID.matcher(id).matches()) {
             throw invalidRequest(

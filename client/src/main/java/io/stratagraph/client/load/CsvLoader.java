@@ -148,24 +148,39 @@ public final class CsvLoader {
         }
     }
 
+    /** A vertex row without a label waits for all rows with one, since it would create its vertex with the default label. */
     public BulkLoader.Summary loadFiles(BulkLoader loader) throws IOException, InterruptedException {
+        List<Path> unlabeledFiles = new ArrayList<>();
         for (Path path : vertexFiles) {
-            submitFile(path, loader);
+            if (!submitRows(path, true, loader)) {
+                unlabeledFiles.add(path);
+                totalBytes += Files.size(path);
+            }
+        }
+        loader.awaitBatches();
+        for (Path path : unlabeledFiles) {
+            submitRows(path, false, loader);
         }
         loader.awaitBatches();
         for (Path path : edgeFiles) {
-            submitFile(path, loader);
+            submitRows(path, true, loader);
         }
         return loader.awaitBatches();
     }
 
-    private void submitFile(Path path, BulkLoader loader) throws IOException, InterruptedException {
+    /** Submits the rows for which {@link CsvHeader#hasLabel} equals {@code hasLabel}, and returns whether it met no others. */
+    private boolean submitRows(Path path, boolean hasLabel, BulkLoader loader)
+            throws IOException, InterruptedException {
         try (CsvFile file = new CsvFile(path, options)) {
-            List<CsvRow> rows;
-            do {
-                rows = readBatch(file);
-            } while (!rows.isEmpty() && loader.submit(new Batch(path, file.getHeader(), rows, getProgress(file))));
+            boolean isComplete = true;
+            for (List<CsvRow> rows = readBatch(file); !rows.isEmpty(); rows = readBatch(file)) {
+                isComplete &= !rows.removeIf(row -> file.getHeader().hasLabel(row) != hasLabel);
+                if (!rows.isEmpty() && !loader.submit(new Batch(path, file.getHeader(), rows, getProgress(file)))) {
+                    break;
+                }
+            }
             finishedBytes += file.getPosition();
+            return isComplete;
         }
     }
 
@@ -177,7 +192,7 @@ public final class CsvLoader {
                 break;
             }
             rows.add(row);
-            characterCount += row.characterCount();
+            characterCount += file.getHeader().countCharacters(row);
         }
         return rows;
     }

@@ -2,20 +2,29 @@ package io.stratagraph.client.load;
 
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The fields of one record, which starts at {@code line}. A blank field is null; a quoted empty one is "".
  *
  * @param isHeader whether a field names a system column. Quotes make it a value, unless all values have them
+ * @param escapedPositions the fields that are quoted although another value is not
  */
-record CsvRow(long line, List<@Nullable String> fields, boolean isFullyQuoted, boolean isHeader, int characterCount) {
+record CsvRow(
+        long line,
+        List<@Nullable String> fields,
+        boolean isFullyQuoted,
+        boolean isHeader,
+        BitSet escapedPositions,
+        int characterCount) {
     static final String SYSTEM_NAMES = "~(?:id|from|to|label)";
 
     /** The name of a system column, and the field separators around it. */
@@ -34,6 +43,14 @@ record CsvRow(long line, List<@Nullable String> fields, boolean isFullyQuoted, b
                 .collect(Collectors.toSet());
     }
 
+    /** Returns the position of the first field that is {@code name} in any letter case and is not escaped, or -1. */
+    int findUnescapedField(String name) {
+        return IntStream.range(0, fields.size())
+                .filter(position -> name.equalsIgnoreCase(fields.get(position)) && !escapedPositions.get(position))
+                .findFirst()
+                .orElse(-1);
+    }
+
     boolean isEmpty() {
         return fields.stream().allMatch(field -> field == null || field.isEmpty());
     }
@@ -44,6 +61,7 @@ record CsvRow(long line, List<@Nullable String> fields, boolean isFullyQuoted, b
 
         private final long skippedLineCount;
         private List<@Nullable String> fields = new ArrayList<>();
+        private BitSet quotedPositions = new BitSet();
         private boolean isFullyQuoted;
         private boolean hasQuotedSystemColumn;
         private boolean hasUnquotedSystemColumn;
@@ -62,6 +80,7 @@ record CsvRow(long line, List<@Nullable String> fields, boolean isFullyQuoted, b
         @Override
         protected void handleBegin(long startingLineNumber) {
             fields = new ArrayList<>();
+            quotedPositions = new BitSet();
             isFullyQuoted = true;
             hasQuotedSystemColumn = false;
             hasUnquotedSystemColumn = false;
@@ -84,6 +103,7 @@ record CsvRow(long line, List<@Nullable String> fields, boolean isFullyQuoted, b
                         !isQuoted && SYSTEM_COLUMN.matcher(text).find();
             }
             hasUnquotedValue |= !isQuoted && fields.getLast() != null;
+            quotedPositions.set(fieldIndex, isQuoted);
             isFullyQuoted &= isQuoted;
             characterCount += length;
         }
@@ -95,6 +115,7 @@ record CsvRow(long line, List<@Nullable String> fields, boolean isFullyQuoted, b
                     fields,
                     isFullyQuoted,
                     hasUnquotedSystemColumn || (hasQuotedSystemColumn && !hasUnquotedValue),
+                    hasUnquotedValue ? quotedPositions : new BitSet(),
                     characterCount);
         }
     }

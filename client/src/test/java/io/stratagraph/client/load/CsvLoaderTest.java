@@ -237,6 +237,11 @@ class CsvLoaderTest {
                 "x:Int    | v               | the field for column \"x:Int\" is missing",
                 "~label   | Total,          | a spreadsheet",
                 "x        | 4.11111E+15,a   | a spreadsheet rounded",
+                "x        | 4.11111e+15,a   | a spreadsheet rounded",
+                "x        | 4.11111111111111E+015,a | a spreadsheet rounded",
+                "x        | 4.1111111E15,a  | a spreadsheet rounded",
+                "x:Int    | Total,30        | totals",
+                "x:Int    | Grand Total,30  | totals",
                 "x        | ,a              | the ~id field is blank",
                 "~label   | v,a;b           | keep one, put the others into a column such as labels:String[]",
                 "~label   | v,a;b           | has several labels"
@@ -411,6 +416,59 @@ class CsvLoaderTest {
         useColumnNames(Map.of("~id", "key", "~from", "source", "~to", "target"));
         assertThatThrownBy(() -> loadFiles("key,buyer,seller\np1,a,b\n".getBytes(UTF_8)))
                 .hasMessage("No file has the column \"source\" that --from-column names");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"key | key,phone,name,city", "key | phone,KEY,zip,city", "id | id,a,b,c", "id | name,id,b,c"})
+    void stopsAtAPlainHeaderWithOtherColumns(String idName, String secondHeader) {
+        useColumnNames(Map.of("~id", idName));
+        String csv = "%s,name,email,country\na1,Ann,a@example.test,FR\n%s\na2,1,2,3\n".formatted(idName, secondHeader);
+        assertThatThrownBy(() -> loadFiles(csv.getBytes(UTF_8))).hasMessageContaining("0.csv:3: the row is a header");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"id | ann,Ann,ID", "email | ann@example.test,Ann,email", "key | ann,Ann,\"key\""})
+    void loadsAValueThatEqualsThePlainNameOfTheIdColumn(String idName, String row) throws Exception {
+        useColumnNames(Map.of("~id", idName));
+        assertThat(loadFiles((idName + ",name,country\n" + row).getBytes(UTF_8)).vertexRowCount())
+                .isOne();
+    }
+
+    @Test
+    void loadsRowsWithALabelBeforeThoseWithout() throws Exception {
+        loadFiles("~id,score\na,1\n".getBytes(UTF_8), "~id,~label\nb,\na,account\nb,card\n".getBytes(UTF_8));
+        assertThat(loadedRows).extracting("label").containsExactly("account", "card", null, null);
+    }
+
+    @Test
+    void boundsTheBytesOfABatchOfManyShortFields() throws Exception {
+        validator = batch -> assertThat(batch.toBytes().length).isLessThan(2 << 20);
+        String header = IntStream.range(0, 500)
+                .mapToObj(index -> "a_feature_with_a_long_name_".repeat(4) + index)
+                .collect(Collectors.joining(",", "~id,", "\n"));
+        assertThat(loadFiles((header + ("v" + ",1".repeat(500) + "\n").repeat(64)).getBytes(UTF_8))
+                        .vertexRowCount())
+                .isEqualTo(64);
+    }
+
+    @Test
+    void loadsAFieldOfAnExportOfAnyLength() throws Exception {
+        String values = ("x".repeat(1 << 19) + ";").repeat(33);
+        assertThat(loadFiles(("~id,~label,~properties,a:String[]\nv,account,," + values).getBytes(UTF_8))
+                        .vertexRowCount())
+                .isOne();
+    }
+
+    @Test
+    void loadsAnIdOfAnExportThatLooksRounded() throws Exception {
+        Files.write(
+                directory.resolve("vertices-00000-000.csv.gz"),
+                compressBytes("~id,~label\n1.5e10,card".getBytes(UTF_8)));
+        assertThat(loadFiles().vertexRowCount()).isOne();
     }
 
     private void useColumnNames(Map<String, String> names) {
