@@ -4,7 +4,11 @@ import io.stratagraph.client.FrontServers;
 import io.stratagraph.client.ParallelTasks;
 import io.stratagraph.client.Retries;
 import io.stratagraph.model.CommandException;
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.admin.AdminProtocol;
+import io.stratagraph.protocol.admin.StatusReport;
 import io.stratagraph.protocol.backup.BackupMethods;
 import io.stratagraph.protocol.backup.BackupMethods.Page;
 import io.stratagraph.protocol.backup.BackupMethods.PageRequest;
@@ -54,6 +58,7 @@ public final class ClusterSnapshot implements SnapshotSource, AutoCloseable {
     private final Session session;
     private final Set<String> failedNodes = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService renewalTimer = Executors.newSingleThreadScheduledExecutor();
+    private @Nullable MarkedVertexFilter markedVertexFilter;
     private boolean retainsPins;
 
     /** Continues to use the pins of {@code session}. */
@@ -85,12 +90,37 @@ public final class ClusterSnapshot implements SnapshotSource, AutoCloseable {
 
     @Override
     public <R> List<R> scanPartitions(String phase, PartitionTask<R> task) throws IOException, InterruptedException {
+        if (markedVertexFilter == null) {
+            markedVertexFilter = new MarkedVertexFilter(readMarkedIds());
+        }
+        return scanWithFilter(phase, task, markedVertexFilter);
+    }
+
+    private Set<ElementId> readMarkedIds() throws IOException, InterruptedException {
+        StatusReport status = Retries.callWithRetries(
+                () -> connection.servers().callServer(0, server -> server.call(AdminProtocol.GET_STATUS)));
+        Set<ElementId> markedIds = ConcurrentHashMap.newKeySet();
+        if (status.featureVersion() >= FeatureVersion.SEARCH_VALIDATION.getNumber()) {
+            PartitionTask<Integer> task = (partition, reader) -> {
+                reader.readPages(new BackupMethods.Marks())
+                        .forEach(page -> markedIds.addAll(BackupMethods.IDS_CODEC.fromBytes(page.records())));
+                return partition;
+            };
+            scanWithFilter("Unfinished drops", task, new MarkedVertexFilter(Set.of()));
+        }
+        return markedIds;
+    }
+
+    private <R> List<R> scanWithFilter(String phase, PartitionTask<R> task, MarkedVertexFilter filter)
+            throws IOException, InterruptedException {
+        PartitionTask<R> filteredTask =
+                (partition, reader) -> task.processPartition(partition, filter.wrapReader(reader));
         int partitionCount = session.snapshot().holders().size();
         LongAdder recordCount = new LongAdder();
         return ParallelTasks.runTasks(
                 partitionCount,
                 getParallelism(),
-                partition -> runWithFailover(partition, task, recordCount),
+                partition -> runWithFailover(partition, filteredTask, recordCount),
                 finishedCount -> connection
                         .progressListener()
                         .accept(String.format(

@@ -50,6 +50,7 @@ public record MemorySnapshot(List<VertexRecord> vertices, List<EdgeRecord> edges
                         vertices.stream()
                                 .filter(vertex -> isSelected(partition, vertex.id(), scan.labels(), vertex.label())),
                         BackupMethods.VERTICES_CODEC::toBytes);
+            case BackupMethods.Marks _ -> List.of();
             case BackupMethods.Edges scan ->
                 encodePages(selectEdges(partition, scan.labels()), BackupMethods.EDGES_CODEC::toBytes);
             case BackupMethods.EdgeEndpoints scan ->

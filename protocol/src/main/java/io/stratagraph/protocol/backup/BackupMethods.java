@@ -1,5 +1,6 @@
 package io.stratagraph.protocol.backup;
 
+import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.graph.EdgeRecord;
@@ -57,6 +58,7 @@ public final class BackupMethods {
 
     public static final Codec<Session> SESSION_CODEC = Codecs.forType(Session.class);
     public static final Codec<List<VertexRecord>> VERTICES_CODEC = Codecs.forList(VertexRecord.CODEC);
+    public static final Codec<List<ElementId>> IDS_CODEC = Codecs.forList(ElementId.CODEC);
     public static final Codec<List<EdgeRecord>> EDGES_CODEC = Codecs.forList(EdgeRecord.CODEC);
 
     private BackupMethods() {}
@@ -73,7 +75,7 @@ public final class BackupMethods {
     }
 
     /** The elements that a scan returns, and their encoding. An empty list of labels stands for all labels. */
-    public sealed interface Selection permits Vertices, Edges, EdgeEndpoints {}
+    public sealed interface Selection permits Vertices, Edges, EdgeEndpoints, Marks {}
 
     /** Vertices in {@link #VERTICES_CODEC}, with the properties of {@code propertyKeys}, or all if that is null. */
     public record Vertices(List<String> labels, @Nullable List<String> propertyKeys) implements Selection {}
@@ -83,6 +85,9 @@ public final class BackupMethods {
 
     /** The encoded ids of each edge's source and target, concatenated. */
     public record EdgeEndpoints(List<String> labels) implements Selection {}
+
+    /** The ids of the vertices whose drop has begun, in {@link #IDS_CODEC}. Needs feature version 3. */
+    public record Marks() implements Selection {}
 
     /** Asks for the snapshot at {@code timestamp} to be kept under {@code backupId}, which is random. */
     public record PinRequest(long backupId, int partition, long epoch, long timestamp, boolean acceptsFollower) {}
@@ -107,7 +112,11 @@ public final class BackupMethods {
      * @param records in the encoding of the {@link Selection}
      * @param cursor null after the last page
      */
-    public record Page(int recordCount, byte[] records, byte @Nullable [] cursor) {}
+    public record Page(int recordCount, byte[] records, byte @Nullable [] cursor) {
+        public static Page ofIds(List<ElementId> ids) {
+            return new Page(ids.size(), IDS_CODEC.toBytes(ids), null);
+        }
+    }
 
     /**
      * A pinned snapshot of the cluster.

@@ -1,5 +1,6 @@
 package io.stratagraph.storage.graph;
 
+import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.protocol.audit.GraphAuditMethods;
@@ -31,14 +32,15 @@ public final class GraphSnapshot implements AutoCloseable {
             KeyValueSnapshot disk,
             NavigableMap<byte[], byte @Nullable []> overlay,
             KeyLayout layout,
-            NameDictionary names) {
+            NameDictionary names,
+            List<ElementId> markedIds) {
         this.disk = disk;
         this.overlay = overlay;
         GraphScanner.Source source = (range, vertexLabels) -> Overlay.merge(
                 new LabelKeys(disk, layout).scanStored(range, vertexLabels), OverlayEntries.of(overlay), range, false);
         this.scanner = new GraphScanner(layout, names, source, MAX_PAGE_ENTRIES);
         this.postingScanner = new PostingScanner(layout, names, scanner, source);
-        this.selectionReader = new SelectionReader(scanner, layout, names);
+        this.selectionReader = new SelectionReader(scanner, layout, names, markedIds);
         this.auditReader = new AuditReader(this, scanner, layout, names);
     }
 

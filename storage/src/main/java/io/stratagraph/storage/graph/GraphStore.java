@@ -153,9 +153,9 @@ public final class GraphStore implements AutoCloseable {
                 case Mutation.RemoveEdge _ -> nextIndex = edges.removeAll(mutations, index, timestamp);
                 case Mutation.DropVertex drop -> {
                     vertices.drop(drop.vertex(), timestamp, intents);
-                    marks.removeMark(drop.vertex());
+                    marks.removeMark(drop.vertex(), timestamp);
                 }
-                case Mutation.MarkVertex mark -> marks.applyMark(mark);
+                case Mutation.MarkVertex mark -> marks.applyMark(mark, timestamp);
                 case Mutation.RemoveClaim claim -> claims.remove(claim.key(), timestamp);
             }
             index = nextIndex;
@@ -391,7 +391,12 @@ public final class GraphStore implements AutoCloseable {
                 overlay.putAll(new EdgeFormat(layout, names).deriveLookupKeys(changes));
             }
         }
-        return new GraphSnapshot(engine.getStateStore().createSnapshot(), overlay, layout, names.getReadOnlyCopy());
+        return new GraphSnapshot(
+                engine.getStateStore().createSnapshot(),
+                overlay,
+                layout,
+                names.getReadOnlyCopy(),
+                marks.listVerticesAt(timestamp));
     }
 
     /** Only a leader serves reads, which decides what the cache loads and keeps. */
@@ -412,6 +417,7 @@ public final class GraphStore implements AutoCloseable {
     /** Frees the history that only snapshots below {@code floorTimestamp} need, and refuses those from now on. */
     public void collectHistory(long floorTimestamp) {
         store.raiseFloor(floorTimestamp);
+        marks.collectHistory(floorTimestamp);
     }
 
     /** Removes up to a few thousand claims that expire below {@code timestamp}. Call it at the same log entry everywhere. */

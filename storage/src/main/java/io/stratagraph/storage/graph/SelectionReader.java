@@ -1,5 +1,6 @@
 package io.stratagraph.storage.graph;
 
+import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.protocol.backup.BackupMethods;
@@ -9,7 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the pages of {@link BackupMethods#READ_PAGE} from a {@link GraphSnapshot}. */
-record SelectionReader(GraphScanner scanner, KeyLayout layout, NameDictionary names) {
+record SelectionReader(GraphScanner scanner, KeyLayout layout, NameDictionary names, List<ElementId> markedIds) {
     /** A page passes through two event loops, and larger ones delay other requests; see journal/whole-graph-jobs.md. */
     private static final int MAX_PAGE_ENTRIES = 4096;
 
@@ -18,6 +19,7 @@ record SelectionReader(GraphScanner scanner, KeyLayout layout, NameDictionary na
             case BackupMethods.Vertices vertices -> readVertices(vertices, cursor);
             case BackupMethods.Edges edges -> readEdges(edges.labels(), cursor);
             case BackupMethods.EdgeEndpoints endpoints -> readEndpoints(endpoints.labels(), cursor);
+            case BackupMethods.Marks _ -> BackupMethods.Page.ofIds(markedIds);
         };
     }
 

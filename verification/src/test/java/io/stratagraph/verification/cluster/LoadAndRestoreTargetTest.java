@@ -70,6 +70,27 @@ class LoadAndRestoreTargetTest {
     }
 
     @Test
+    void jobsOmitAVertexWhoseDropHasBegun(@TempDir Path output) {
+        target.runSuccessfully("query", """
+                g.addV().property(id, 'hub').as('h').addV().property(id, 'a').as('a').addV().property(id, 'b').as('b').
+                addE('paid').from('a').to('h').addE('paid').from('h').to('b').addE('knows').from('a').to('b')""");
+        new AdminClient(target.getEndpoint(0))
+                .call(
+                        AdminProtocol.DROP_VERTEX,
+                        new AdminProtocol.DropRequest("hub", AdminProtocol.IdType.ANY, new byte[0]));
+
+        target.runSuccessfully("backup", "create", output.toString());
+
+        assertThat(target.runSuccessfully("components", "--edge-labels=paid").lines())
+                .hasSize(1);
+        target.runSuccessfully("query", "g.V().drop()");
+        target.runSuccessfully("backup", "restore", output.toString());
+        assertThat(target.runSuccessfully("query", "g.V().union(id(), outE().label())")
+                        .lines())
+                .containsExactlyInAnyOrder("a", "b", "knows");
+    }
+
+    @Test
     void loadSkipsAnAdvertisedAddressOfAnotherCluster() throws IOException {
         Path file = Files.writeString(
                 directory.resolve("vertices.csv"),
