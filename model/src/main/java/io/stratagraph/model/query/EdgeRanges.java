@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.Objects;
+import org.apache.tinkerpop.gremlin.process.traversal.Compare;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the part of an adjacency list on which the result of a query depends, and tests writes against it. */
@@ -42,7 +43,9 @@ public final class EdgeRanges {
 
     public static boolean isWithinBound(Object value, Bound bound) {
         int comparison = GremlinValues.compareForOrder(value, bound.value());
-        return bound.isUpper() ? comparison <= 0 : comparison >= 0;
+        // A bound comes from a sort or from a filter, and only the filter rounds numbers.
+        return (bound.isUpper() ? comparison <= 0 : comparison >= 0)
+                || GremlinValues.testComparison(bound.isUpper() ? Compare.lte : Compare.gte, value, bound.value());
     }
 
     /** Returns bounds that hold for every edge that {@code query} matches and does not order after {@code lastEdge}. */
