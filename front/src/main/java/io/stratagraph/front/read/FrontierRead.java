@@ -78,6 +78,9 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
     private long undecodedBytes;
     private long reservedBytes;
 
+    /** Set while memory is reserved. An evicted request is no longer charged, so its results must not wait for their turn. */
+    private @Nullable Runnable cancelListener;
+
     /**
      * @param operation the read, without keys
      * @param valueDecoder decodes the value of one key; the values of a filter are {@code Boolean}s
@@ -179,6 +182,7 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
     public boolean completeExceptionally(Throwable error) {
         releaseMemory();
         values = null;
+        receivedParts.forEach(part -> part.result = null);
         receivedParts.clear();
         return super.completeExceptionally(error);
     }
@@ -205,6 +209,10 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
             try {
                 context.reserveMemory(missingBytes);
                 reservedBytes += missingBytes;
+                if (cancelListener == null) {
+                    cancelListener = () -> completeExceptionally(Objects.requireNonNull(context.getCancellation()));
+                    context.addCancelListener(cancelListener);
+                }
             } catch (StratagraphException e) {
                 completeExceptionally(e);
             }
@@ -212,6 +220,10 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
     }
 
     private void releaseMemory() {
+        if (cancelListener != null) {
+            context.removeCancelListener(cancelListener);
+            cancelListener = null;
+        }
         if (reservedBytes > 0) {
             context.getMemory().release(reservedBytes);
             reservedBytes = 0;

@@ -31,19 +31,13 @@ public final class Scan<T> {
     private static final int CHUNK_SIZE = 4096;
     private static final int MIN_FIRST_CHUNK_SIZE = 64;
 
-    /** A larger chunk is not kept until its partition's turn, which nothing would charge, but read again then. */
-    private static final int MAX_BUFFERED_CHUNK_BYTES = 1 << 20;
+    /** Chunks beyond this total are not kept until their partition's turn, which nothing would charge, but read again then. */
+    private static final int MAX_BUFFERED_BYTES = 4 << 20;
 
     /** An empty {@code cursor} continues from the start of the partition. */
     private record Chunk<T>(List<T> items, int examinedCount, byte @Nullable [] cursor) {
         Chunk<T> dropItems() {
             return new Chunk<>(List.of(), examinedCount, cursor);
-        }
-
-        Chunk<T> dropIfLarge() {
-            return Values.estimateRecordBytes(items) > MAX_BUFFERED_CHUNK_BYTES
-                    ? new Chunk<>(List.of(), 0, new byte[0])
-                    : this;
         }
     }
 
@@ -60,6 +54,7 @@ public final class Scan<T> {
 
     private final List<Chunk<T>> chunks = new ArrayList<>();
     private long examinedCount;
+    private long bufferedBytes;
 
     private Scan(Snapshot snapshot, @Nullable Supplier<String> advice, ChunkReader<T> reader) {
         this.snapshot = snapshot;
@@ -116,7 +111,7 @@ public final class Scan<T> {
         List<CompletableFuture<Chunk<T>>> reads = new ArrayList<>();
         for (int partition = 0; partition < snapshot.getPartitionCount(); partition++) {
             CompletableFuture<Chunk<T>> read = reader.readChunk(partition, chunkSize, null);
-            reads.add(partition == 0 ? read : read.thenApply(Chunk::dropIfLarge));
+            reads.add(partition == 0 ? read : read.thenApply(this::bufferChunk));
         }
         snapshot.getCounters().countRoundTrip();
         return Futures.collectAll(reads).thenApply(firstChunks -> {
@@ -124,6 +119,15 @@ public final class Scan<T> {
             chunks.addAll(firstChunks);
             return createPage(0);
         });
+    }
+
+    private Chunk<T> bufferChunk(Chunk<T> chunk) {
+        long byteCount = Values.estimateRecordBytes(chunk.items());
+        if (bufferedBytes + byteCount > MAX_BUFFERED_BYTES) {
+            return new Chunk<>(List.of(), 0, new byte[0]);
+        }
+        bufferedBytes += byteCount;
+        return chunk;
     }
 
     /** Returns the buffered items from {@code firstPartition} through the first partition that is unfinished. */

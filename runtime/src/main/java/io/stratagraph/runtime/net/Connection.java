@@ -17,6 +17,7 @@ import io.stratagraph.runtime.NodeAddress;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.SSLException;
@@ -164,6 +165,11 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         return isEstablished && current != null && current.isActive() && !current.isWritable()
                 ? unwrittenBytes + current.bytesBeforeWritable() + HIGH_WATER_BYTES / 2
                 : unwrittenBytes;
+    }
+
+    /** Must be called on the socket loop, after a frame has arrived. */
+    final void setAutoRead(boolean isReading) {
+        Objects.requireNonNull(channel).config().setAutoRead(isReading);
     }
 
     final boolean isEstablished() {

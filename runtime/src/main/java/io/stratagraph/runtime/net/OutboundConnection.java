@@ -15,6 +15,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The client end of a connection. Requests queue until the handshake succeeds, so every call of a connection that
@@ -27,6 +28,10 @@ final class OutboundConnection extends Connection {
     private static final Executor RESOLVER_THREADS =
             Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
 
+    /** Above this many bytes of responses that wait for their loops, the socket is not read. */
+    private static final long MAX_UNDELIVERED_BYTES = 8 << 20;
+
+    private final AtomicLong undeliveredBytes = new AtomicLong();
     private final NodeAddress address;
     private final ConnectionKind kind;
 
@@ -82,8 +87,14 @@ final class OutboundConnection extends Connection {
         while (messages.hasRemaining()) {
             responses.add(Envelopes.readResponse(messages));
         }
+        if (undeliveredBytes.addAndGet(sumBytes(responses)) > MAX_UNDELIVERED_BYTES) {
+            updateAutoRead();
+        }
         transport.distributeMessages(
                 responses, response -> PendingCalls.getLoopIndex(response.callId()), (rpc, share) -> {
+                    if (undeliveredBytes.getAndAdd(-sumBytes(share)) > MAX_UNDELIVERED_BYTES) {
+                        socketLoop.execute(this::updateAutoRead);
+                    }
                     for (Envelopes.Response response : share) {
                         rpc.pendingCalls.deliverResponse(this, response);
                     }
@@ -95,6 +106,18 @@ final class OutboundConnection extends Connection {
         RpcException.Kind errorKind = isEstablished() ? RpcException.Kind.CONNECTION_LOST : RpcException.Kind.NOT_SENT;
         transport.onOutboundClosed(
                 this, new RpcException(errorKind, "Connection to " + address + " failed: " + reason));
+    }
+
+    private static long sumBytes(List<Envelopes.Response> responses) {
+        long byteCount = 0;
+        for (Envelopes.Response response : responses) {
+            byteCount += response.payload().getRemaining();
+        }
+        return byteCount;
+    }
+
+    private void updateAutoRead() {
+        setAutoRead(undeliveredBytes.get() <= MAX_UNDELIVERED_BYTES);
     }
 
     private void connectTo(InetSocketAddress socketAddress) {

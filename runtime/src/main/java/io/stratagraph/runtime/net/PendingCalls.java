@@ -27,6 +27,7 @@ final class PendingCalls {
     private final EventLoop loop;
     private final int loopIndex;
     private final RpcMetrics metrics;
+    private final DeferredResponses deferredResponses;
     private final List<@Nullable OutboundCall<?>> slots = new ArrayList<>();
     private int[] freeSlots = new int[64];
     private int freeSlotCount;
@@ -41,6 +42,7 @@ final class PendingCalls {
         this.loop = loop;
         this.loopIndex = loopIndex;
         this.metrics = metrics;
+        this.deferredResponses = new DeferredResponses(loop);
     }
 
     static int getLoopIndex(long callId) {
@@ -92,7 +94,7 @@ final class PendingCalls {
             removeCall(call);
         }
         if (call.header.workClass().isDeferrable()) {
-            loop.execute(call.header.workClass(), () -> call.acceptResponse(response));
+            deferredResponses.addResponse(call, response);
         } else {
             call.acceptResponse(response);
         }

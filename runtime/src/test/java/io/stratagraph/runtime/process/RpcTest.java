@@ -13,6 +13,7 @@ import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.RpcException;
 import io.stratagraph.runtime.RpcMethod;
 import io.stratagraph.runtime.net.TlsFiles;
+import io.stratagraph.runtime.work.WorkClass;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -74,6 +76,32 @@ class RpcTest {
                                 .toList()))
                 .join();
         assertThat(Arrays.deepEquals(responses.toArray(), requests.toArray())).isTrue();
+    }
+
+    /** The client's background class gets no turn for the responses: they all follow a task that has not run. */
+    @Test
+    void keepsFewBytesOfResponsesWaitingForTheirWorkClass() {
+        NodeAddress server = startEcho(startRuntime("secret", null));
+        NettyRuntime client = startRuntime("secret", null);
+        AtomicInteger responseCount = new AtomicInteger();
+        CompletableFuture<Integer> countAfterBacklog = new CompletableFuture<>();
+
+        client.getLoop().execute(() -> {
+            for (int task = 0; task < 30_000; task++) {
+                client.getLoop()
+                        .execute(
+                                WorkClass.BACKGROUND,
+                                () -> LockSupport.parkNanos(responseCount.get() < 12 ? 1_000_000 : 0));
+            }
+            client.getLoop().execute(WorkClass.BACKGROUND, () -> countAfterBacklog.complete(responseCount.get()));
+            for (int call = 0; call < 20; call++) {
+                client.getRpc()
+                        .call(server, ECHO.withWorkClass(WorkClass.BACKGROUND), new byte[1 << 20], 4 * TIMEOUT_NANOS)
+                        .thenRun(responseCount::incrementAndGet);
+            }
+        });
+
+        assertThat(countAfterBacklog.join()).isGreaterThanOrEqualTo(12);
     }
 
     @Test
