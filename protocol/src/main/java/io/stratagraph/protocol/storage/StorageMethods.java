@@ -43,5 +43,13 @@ public final class StorageMethods {
                     48, "storage.readBatch", ReadBatch.class, ReadBatchResponse.class)
             .withPartition(ReadBatch::partition);
 
+    /** Takes a partition, and is served by any storage node from feature version 3 on. */
+    public static final RpcMethod<Integer, WriteLimits> GET_WRITE_LIMITS = RpcMethod.of(
+                    60, "storage.getWriteLimits", Integer.class, WriteLimits.class)
+            .withPartition(partition -> partition);
+
+    /** What a node's heap allows one transaction to hold, and its stored vertices to have together. */
+    public record WriteLimits(long maxHeldBytes, long maxRewriteBytes) {}
+
     private StorageMethods() {}
 }

@@ -22,6 +22,7 @@ import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.Rpc;
 import io.stratagraph.runtime.RpcPeer;
 import io.stratagraph.storage.partition.leader.PartitionLeader;
+import io.stratagraph.storage.partition.leader.ReplicaLimits;
 import io.stratagraph.storage.partition.lock.AdvisoryLocks;
 import io.stratagraph.storage.partition.state.PartitionState;
 import java.util.ArrayList;
@@ -63,6 +64,9 @@ final class PartitionServer {
                 (_, partition) -> completedFuture(getResolvedTimestamp(partition)));
         rpc.register(
                 StorageMethods.GET_EDGE_ORDER_PROGRESS, (_, request) -> completedFuture(getEdgeOrderProgress(request)));
+        rpc.register(
+                StorageMethods.GET_WRITE_LIMITS,
+                (_, _) -> completedFuture(ReplicaLimits.computeLimits(runtime.getMemoryPool())));
         rpc.register(StorageMethods.GET_LABEL_COUNTS, (_, partition) -> readLabelCounts(partition));
         rpc.register(RecoveryMethods.ADVANCE, (_, request) -> completedFuture(advanceRecovery(request)));
         rpc.register(IndexMethods.PULL, (_, request) -> pull(request));

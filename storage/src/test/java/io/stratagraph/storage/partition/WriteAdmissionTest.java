@@ -10,6 +10,8 @@ import io.stratagraph.protocol.transaction.AbortReason;
 import io.stratagraph.protocol.transaction.CommitResult;
 import io.stratagraph.protocol.transaction.TransactionKey;
 import io.stratagraph.protocol.transaction.TransactionMethods;
+import io.stratagraph.simulation.LoopConditions;
+import io.stratagraph.simulation.SimulatedNode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -97,6 +99,27 @@ class WriteAdmissionTest {
         assertThat(cluster.sumMetric("stratagraph.storage.log.entries"))
                 .isGreaterThanOrEqualTo(entryCount + keys.size());
         assertThat(client.read(vertex)).isEqualTo(1L);
+    }
+
+    @Test
+    void refusesAWriteThatOnlyTheLeaderCouldHold() {
+        ElementId vertex = client.addVertex(0, 0);
+        SimulatedNode leader = cluster.getLeader(0);
+        SimulatedNode small = cluster.getOtherNodes(leader).getFirst();
+        LoopConditions usual = LoopConditions.DEFAULT;
+        small.kill();
+        small.setLoopConditions(
+                new LoopConditions(usual.maxTaskTime(), usual.sendInterval(), usual.sliceWorkUnits(), 4 << 20));
+        cluster.start(small);
+        cluster.runForMillis(12_000);
+        cluster.moveLeader(0, leader);
+        cluster.runForMillis(100);
+
+        assertThat(cluster.await(startCommit(setBody(vertex, 0), setBody(vertex, 1), setBody(vertex, 2))))
+                .isInstanceOfSatisfying(
+                        CommitResult.Aborted.class,
+                        aborted -> assertThat(aborted.reason()).isEqualTo(AbortReason.TOO_LARGE));
+        client.commit(setBody(vertex, 0));
     }
 
     private ElementId addVertex(int megabytes) {

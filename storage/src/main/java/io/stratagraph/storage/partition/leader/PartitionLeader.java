@@ -42,6 +42,7 @@ public final class PartitionLeader {
     public void start() {
         term.state.getGraph().setLeader(true);
         followMap();
+        term.quota.replicaLimits.refreshLimits();
         resolutions.adoptPreparedTransactions();
         recovery.requestRecoveryIfRestarted();
     }
@@ -112,6 +113,7 @@ public final class PartitionLeader {
             }
         }
         pulls.trimConsumedRecords();
+        term.quota.replicaLimits.refreshLimits();
         recovery.requestRecoveryIfRestarted();
     }
 

@@ -20,12 +20,10 @@ final class WriteQuota {
     /** A transaction is large once it holds or rewrites this much. */
     private static final int LARGE_BYTES = 64 << 10;
 
-    /** A rewritten row is held as loaded, as changed, and twice in a write batch. */
-    private static final int COPIES_PER_ROW = 4;
-
     /** A decoded mutation or condition with its lock, apart from its values. */
     private static final int BYTES_PER_ACCESS = 160;
 
+    final ReplicaLimits replicaLimits;
     private final MemoryPool pool;
     private final ApplyBudget applyBudget;
     private final ApplyBudget.Share applyShare;
@@ -36,6 +34,7 @@ final class WriteQuota {
 
     WriteQuota(PartitionContext context, PartitionState state) {
         this.pool = context.runtime().getMemoryPool();
+        this.replicaLimits = new ReplicaLimits(context, state.getPartition());
         this.applyBudget = context.applyBudget();
         this.applyShare = state.getApplyShare();
     }
@@ -48,12 +47,12 @@ final class WriteQuota {
 
     /** Returns the most that the stored vertices of one transaction may have together. A loop applies one such at a time. */
     long getMaxRewriteBytes() {
-        return Math.max(MAX_VERTEX_BYTES, pool.getLimitBytes() / COPIES_PER_ROW);
+        return replicaLimits.getLowestLimits().maxRewriteBytes();
     }
 
-    /** Returns the most that one transaction can hold on an idle node. */
+    /** Returns the most that one transaction can hold on each replica, if that is idle. */
     long getMaxHeldBytes() {
-        return pool.getMaxBytes() - getHeadroomBytes();
+        return replicaLimits.getLowestLimits().maxHeldBytes();
     }
 
     Reservation openReservation(long transactionId) {
@@ -81,7 +80,7 @@ final class WriteQuota {
         reservations.clear();
     }
 
-    private long getHeadroomBytes() {
+    static long getHeadroomBytes(MemoryPool pool) {
         return pool.getLimitBytes() / 8;
     }
 
@@ -100,7 +99,7 @@ final class WriteQuota {
         }
 
         boolean tryReserveMemory(long byteCount) {
-            long headroomBytes = getHeldBytes() + byteCount < LARGE_BYTES ? 0 : getHeadroomBytes();
+            long headroomBytes = getHeldBytes() + byteCount < LARGE_BYTES ? 0 : getHeadroomBytes(pool);
             if (!account.tryReserve(byteCount + headroomBytes)) {
                 return false;
             }
