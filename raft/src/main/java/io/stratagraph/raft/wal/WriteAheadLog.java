@@ -160,7 +160,12 @@ public final class WriteAheadLog implements AutoCloseable {
         syncTasks = new ArrayList<>();
         logs.forEach(GroupLog::onSyncStarted);
         isSyncing = true;
-        reportFailure(synced.thenRun(() -> completeSync(logs, tasks, released)));
+        reportFailure(synced.thenRun(() -> {
+            if (syncingBuffer.getBuffer().length > MAX_IDLE_BUFFER_BYTES) {
+                syncingBuffer = new ByteWriter(INITIAL_BUFFER_BYTES);
+            }
+            completeSync(logs, tasks, released);
+        }));
         if (spare == null && !isAllocating && segment.length > currentCapacity / 2) {
             isAllocating = true;
             acceptSpare(allocator.allocate());
@@ -326,9 +331,7 @@ public final class WriteAheadLog implements AutoCloseable {
 
     /** Empties the buffer and reserves the frame header. */
     private void clearBuffer() {
-        if (buffer.getBuffer().length > MAX_IDLE_BUFFER_BYTES && buffer.getSize() < MAX_IDLE_BUFFER_BYTES / 16) {
-            buffer = new ByteWriter(INITIAL_BUFFER_BYTES);
-        }
+
         buffer.truncate(0);
         buffer.writeLong(0);
         buffer.writeLong(0);

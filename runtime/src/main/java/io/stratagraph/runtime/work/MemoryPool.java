@@ -23,6 +23,7 @@ public final class MemoryPool {
     private final long limitBytes;
     private final long ownBytes;
     private final SharedMemory shared;
+    private final SharedMemory temporaryMemory;
 
     /** At most {@code max(0, reservedBytes - ownBytes)} between reservations. */
     private long borrowedBytes;
@@ -39,10 +40,11 @@ public final class MemoryPool {
     private long reservedBytes;
 
     public MemoryPool(long limitBytes) {
-        this(limitBytes, new SharedMemory(limitBytes / 2));
+        this(limitBytes, new SharedMemory(limitBytes / 2), new SharedMemory(limitBytes));
     }
 
-    private MemoryPool(long limitBytes, SharedMemory shared) {
+    private MemoryPool(long limitBytes, SharedMemory shared, SharedMemory temporaryMemory) {
+        this.temporaryMemory = temporaryMemory;
         this.limitBytes = limitBytes;
         this.maxUnlistedBytes = Math.min(MAX_UNLISTED_BYTES, limitBytes / MIN_UNLISTED_COUNT_TO_FILL);
         this.ownBytes = limitBytes - limitBytes / 2;
@@ -52,7 +54,8 @@ public final class MemoryPool {
     /** Creates the pools of a node's loops, each with a share of {@code limitBytes}. */
     public static List<MemoryPool> createPools(int loopCount, long limitBytes) {
         SharedMemory shared = new SharedMemory(limitBytes / 2 * loopCount);
-        return Stream.generate(() -> new MemoryPool(limitBytes, shared))
+        SharedMemory temporaryMemory = new SharedMemory(limitBytes * loopCount);
+        return Stream.generate(() -> new MemoryPool(limitBytes, shared, temporaryMemory))
                 .limit(loopCount)
                 .toList();
     }
@@ -63,6 +66,11 @@ public final class MemoryPool {
      */
     public MemoryAccount openAccount(@Nullable Runnable evictionHandler) {
         return new MemoryAccount(this, evictionHandler);
+    }
+
+    /** Returns the node's separate budget, as large as all pools, for short-lived copies of work that can wait but not fail. */
+    public SharedMemory getTemporaryMemory() {
+        return temporaryMemory;
     }
 
     /** Returns the most that the pool can hold, when the other loops need only their own bytes. */

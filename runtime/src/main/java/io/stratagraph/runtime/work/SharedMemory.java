@@ -2,8 +2,8 @@ package io.stratagraph.runtime.work;
 
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The bytes that the {@link MemoryPool}s of one node lend each other. Thread-safe. */
-final class SharedMemory {
+/** The bytes that the loops of one node borrow and return. Thread-safe. */
+public final class SharedMemory {
     private final long totalBytes;
     private final AtomicLong freeBytes;
 
@@ -12,15 +12,15 @@ final class SharedMemory {
         this.freeBytes = new AtomicLong(totalBytes);
     }
 
-    long getTotalBytes() {
+    public long getTotalBytes() {
         return totalBytes;
     }
 
-    boolean tryBorrow(long byteCount) {
+    public boolean tryBorrow(long byteCount) {
         return freeBytes.getAndUpdate(free -> free >= byteCount ? free - byteCount : free) >= byteCount;
     }
 
-    void returnBytes(long byteCount) {
+    public void returnBytes(long byteCount) {
         freeBytes.addAndGet(byteCount);
     }
 }

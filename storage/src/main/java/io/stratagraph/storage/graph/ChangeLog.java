@@ -18,6 +18,10 @@ final class ChangeLog extends ChangeChains {
     static final int NO_LABEL_SLOT = -1;
 
     private static final int CHUNK_LENGTH = 1 << CHUNK_BITS;
+
+    /** The last chunk is never collected, so a larger one is followed by an empty one. */
+    private static final int MAX_OPEN_CHUNK_BYTES = 1 << 20;
+
     private static final int MAX_FREE_ARRAYS = 64;
     private static final int FOLDED_BUCKET_COUNT = 512;
 
@@ -89,6 +93,9 @@ final class ChangeLog extends ChangeChains {
         maxTimestamp = Math.max(maxTimestamp, timestamp);
         endAddress = chunkAddress + Math.min(chunk.length, CHUNK_LENGTH);
         appendedBytes += length;
+        if (length > MAX_OPEN_CHUNK_BYTES) {
+            addChunk(0);
+        }
     }
 
     /** Returns false if no record of {@code bucket}, collected or not, has a timestamp above {@code timestamp}. */

@@ -89,19 +89,24 @@ final class VertexTable {
             return endIndex;
         }
         byte[] before = row.toSharedArray();
+        byte[] delta = encodeDelta(before, mutations.subList(startIndex, endIndex), version, intents);
+        store.write(getKey(id), version.commitTimestamp(), before, RowDelta.apply(before, delta), delta);
+        return endIndex;
+    }
+
+    /** Returns the {@link RowDelta} of {@code writes} to the row {@code before}, and emits their intent records. */
+    private byte[] encodeDelta(byte[] before, List<Mutation> writes, Version version, Consumer<IntentRecord> intents) {
         String label = names.read(new ByteReader(before));
         ByteWriter deltaWriter = new ByteWriter();
-        for (int index = startIndex; index < endIndex; index++) {
-            Mutation.SetProperty write = (Mutation.SetProperty) mutations.get(index);
+        for (Mutation mutation : writes) {
+            Mutation.SetProperty write = (Mutation.SetProperty) mutation;
             byte[] name = names.intern(write.key());
             for (IndexDefinition definition : schema.findIndexes(label, write.key())) {
                 deriveWriteIntents(definition, before, name, write, version, intents);
             }
             VertexRow.writeField(deltaWriter, name, version, write.values());
         }
-        byte[] delta = deltaWriter.toByteArray();
-        store.write(getKey(id), version.commitTimestamp(), before, RowDelta.apply(before, delta), delta);
-        return endIndex;
+        return deltaWriter.toByteArray();
     }
 
     /** Emits a superset of the postings that {@code mutations} will make live, with timestamp 0. */

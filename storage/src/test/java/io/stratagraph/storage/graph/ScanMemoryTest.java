@@ -71,6 +71,18 @@ class ScanMemoryTest {
         assertThatThrownBy(() -> awaitCount(second)).hasMessageContainingAll("RETRYABLE", "history was replaced");
     }
 
+    @Test
+    void collectsALastChangeThatExceedsTheHistoryBudget() {
+        createHub(16 << 20);
+        edgeProperties = Map.of("text", "x".repeat(10 << 20));
+        addEdges(2, OLD_EDGE_COUNT, 1);
+
+        fixture.writeBack();
+
+        assertThat(fixture.graph.getVersionedStore().getHistoryBytes()).isLessThan(4 << 20);
+        assertThat(fixture.readAllPages(COUNT, HUB, 2, () -> {}).count()).isEqualTo(OLD_EDGE_COUNT + 1);
+    }
+
     private void createHub(long cacheBytes) {
         fixture = new StoreFixture(1, cacheBytes);
         addEdges(1, 0, OLD_EDGE_COUNT);

@@ -1,6 +1,7 @@
 package io.stratagraph.storage.partition.state;
 
 import io.stratagraph.runtime.work.MemoryPool;
+import io.stratagraph.runtime.work.SharedMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -18,6 +19,7 @@ public final class ApplyBudget {
     private static final long MAX_SHARED_DIRTY_BYTES = 64 << 20;
 
     private final long limitBytes;
+    private final SharedMemory temporaryMemory;
     private final List<Share> waitingShares = new ArrayList<>();
 
     /** The sum of {@link Share#excessBytes}. It exceeds {@code limitBytes} by at most one run of entries per replica. */
@@ -27,6 +29,7 @@ public final class ApplyBudget {
     private @Nullable Share largeEntryOwner;
 
     public ApplyBudget(MemoryPool pool) {
+        temporaryMemory = pool.getTemporaryMemory();
         limitBytes = Math.min(pool.getLimitBytes() / 2, MAX_SHARED_DIRTY_BYTES);
     }
 
@@ -52,6 +55,7 @@ public final class ApplyBudget {
         /** The dirty bytes above {@link #OWN_DIRTY_BYTES}. */
         private long excessBytes;
 
+        private long temporaryBytes;
         private @Nullable Runnable onReady;
 
         /** Returns whether even the small entries of this replica wait for the state store. */
@@ -75,7 +79,19 @@ public final class ApplyBudget {
             return false;
         }
 
+        /** Reserves {@code byteCount} of the node's memory until {@link #endEntry}. An entry that needs all of it runs alone. */
+        boolean tryReserveCopies(long byteCount) {
+            long neededBytes = Math.min(byteCount, temporaryMemory.getTotalBytes());
+            boolean isReserved = temporaryMemory.tryBorrow(neededBytes);
+            temporaryBytes += isReserved ? neededBytes : 0;
+            return isReserved;
+        }
+
         void endEntry(long dirtyBytes) {
+            if (temporaryBytes > 0) {
+                temporaryMemory.returnBytes(temporaryBytes);
+                temporaryBytes = 0;
+            }
             setDirtyBytes(dirtyBytes);
             if (equals(largeEntryOwner)) {
                 largeEntryOwner = null;

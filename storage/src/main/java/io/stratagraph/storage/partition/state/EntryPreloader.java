@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,12 @@ public final class EntryPreloader {
 
     private static final int LARGE_ENTRY_BYTES = 2 << 20;
 
+    /** A large write or row is held as loaded, as a delta, as the new row and in the history. */
+    private static final int COPIES_PER_BYTE = 4;
+
+    /** Another loop holds the memory, so there is no event to wait for. */
+    private static final long RESERVATION_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
     /** Slicing first waits for a write-back, which a commit of up to this many slices is not worth. */
     private static final int MAX_UNSLICED_SLICE_COUNT = 4;
 
@@ -49,6 +56,7 @@ public final class EntryPreloader {
 
         long watermark;
         long encodedBytes;
+        boolean hasReservedCopies;
 
         /** At least the number of stored rows that {@code mutations} replace. */
         int rowCount;
@@ -147,11 +155,13 @@ public final class EntryPreloader {
                     && (keys == null || keys.getFuture().isDone())
                     && !graph.getTextKeys().exceedsApplyCost(entry.mutations, MAX_LATER_TEXT_COST);
         }
-        if (keys != null && keys.getFuture().isDone() && entry.largeRows == null) {
+        if (!isDone(keys == null ? null : keys.getFuture(), onReady) || !reserveCopies(entry, onReady)) {
+            return false;
+        }
+        if (keys != null && entry.largeRows == null) {
             entry.largeRows = graph.loadLargeRows(keys);
         }
-        return isDone(keys == null ? null : keys.getFuture(), onReady)
-                && isDone(entry.largeRows == null ? null : entry.largeRows.getFuture(), onReady)
+        return isDone(entry.largeRows == null ? null : entry.largeRows.getFuture(), onReady)
                 && (entry.watermark == 0
                         || isDone(graph.loadExpiredClaims(Math.max(entry.watermark, state.getLowWatermark())), onReady))
                 && isDone(loadTextKeys(entry), onReady)
@@ -183,6 +193,28 @@ public final class EntryPreloader {
         preloadedRowCount -= entry.rowCount;
         preloadedBytes -= entry.encodedBytes;
         state.getApplyShare().endEntry(state.getDirtyBytes());
+    }
+
+    /** Keeps the loops of a node from applying more large entries at once than its heap holds. */
+    private boolean reserveCopies(Entry entry, Runnable onReady) {
+        if (entry.hasReservedCopies || !entry.isLarge()) {
+            return true;
+        }
+        long byteCount = entry.encodedBytes;
+        if (entry.keys != null && entry.keys.hasLargeRows()) {
+            byteCount += entry.mutations.stream()
+                    .map(Mutation::findRewrittenVertex)
+                    .filter(Objects::nonNull)
+                    .distinct()
+                    .mapToLong(graph::getVertexBytes)
+                    .sum();
+        }
+        entry.hasReservedCopies =
+                byteCount <= LARGE_ENTRY_BYTES || state.getApplyShare().tryReserveCopies(COPIES_PER_BYTE * byteCount);
+        if (!entry.hasReservedCopies) {
+            loop.schedule(RESERVATION_RETRY_NANOS, onReady);
+        }
+        return entry.hasReservedCopies;
     }
 
     private boolean hasMemory(Entry entry, boolean isNext, Runnable onReady) {

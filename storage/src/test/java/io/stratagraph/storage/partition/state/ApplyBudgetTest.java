@@ -3,6 +3,7 @@ package io.stratagraph.storage.partition.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.runtime.work.MemoryPool;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +37,18 @@ class ApplyBudgetTest {
         assertThat(resumeCount).hasValue(2);
         assertThat(tryBeginEntry(first, false)).isTrue();
         assertThat(tryBeginEntry(second, true)).isTrue();
+    }
+
+    @Test
+    void loopsOfOneNodeShareTheMemoryForCopies() {
+        List<ApplyBudget.Share> shares = MemoryPool.createPools(2, 32 << 20).stream()
+                .map(pool -> new ApplyBudget(pool).openShare())
+                .toList();
+
+        assertThat(shares.getFirst().tryReserveCopies(200 << 20)).isTrue();
+        assertThat(shares.getLast().tryReserveCopies(10 << 20)).isFalse();
+        shares.getFirst().endEntry(0);
+        assertThat(shares).allMatch(share -> share.tryReserveCopies(30 << 20));
     }
 
     private boolean tryBeginEntry(ApplyBudget.Share share, boolean isLarge) {
