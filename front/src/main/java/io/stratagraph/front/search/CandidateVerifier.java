@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns candidate postings into results.
@@ -36,6 +37,12 @@ final class CandidateVerifier {
     private final boolean testsEveryValue;
     private int testedValueCount;
 
+    /** The candidates whose vertices the last read did not reach. */
+    private List<byte[]> remainder = List.of();
+
+    /** Per vertex of one read, so that a text with many candidates is split once. */
+    private final Map<ElementId, byte[]> firstKeys = new HashMap<>();
+
     CandidateVerifier(
             VertexReader reader,
             VertexQuery query,
@@ -51,23 +58,42 @@ final class CandidateVerifier {
         this.testsEveryValue = scan.textCondition() != null;
     }
 
-    /** Returns the vertices of the accepted {@code candidates}, in their order. */
-    CompletableFuture<List<VertexRecord>> verify(List<byte[]> candidates) {
-        List<byte[]> postings = testsEveryValue ? selectMatchingValues(candidates) : candidates;
+    /** Returns the vertices of the accepted {@code candidates}, in their order. Without {@code readsAll}, it may leave a remainder. */
+    CompletableFuture<List<VertexRecord>> verify(List<byte[]> candidates, boolean readsAll) {
+        return verifyPostings(testsEveryValue ? selectMatchingValues(candidates) : candidates, readsAll);
+    }
+
+    /** Returns whether {@link #verifyRemainder} must precede the next {@link #verify}. */
+    boolean hasRemainder() {
+        return !remainder.isEmpty();
+    }
+
+    CompletableFuture<List<VertexRecord>> verifyRemainder() {
+        return verifyPostings(remainder, false);
+    }
+
+    private CompletableFuture<List<VertexRecord>> verifyPostings(List<byte[]> postings, boolean readsAll) {
         if (postings.isEmpty()) {
             return CompletableFuture.completedFuture(new ArrayList<>());
         }
         List<ElementId> ids = postings.stream().map(Postings::getVertexId).toList();
-        return reader.readVertices(List.copyOf(new LinkedHashSet<>(ids)), query).thenApply(vertices -> {
-            Map<ElementId, VertexRecord> verticesById = HashMap.newHashMap(vertices.size());
-            vertices.forEach(vertex -> verticesById.put(vertex.id(), vertex));
+        List<ElementId> distinctIds = List.copyOf(new LinkedHashSet<>(ids));
+        return reader.readVertices(distinctIds, query, readsAll).thenApply(vertices -> {
+            Map<ElementId, @Nullable VertexRecord> verticesById = HashMap.newHashMap(vertices.size());
+            for (int i = 0; i < vertices.size(); i++) {
+                verticesById.put(distinctIds.get(i), vertices.get(i));
+            }
+            int readCount =
+                    vertices.size() == distinctIds.size() ? ids.size() : ids.indexOf(distinctIds.get(vertices.size()));
+            remainder = List.copyOf(postings.subList(readCount, postings.size()));
             List<VertexRecord> accepted = new ArrayList<>(vertices.size());
-            for (int i = 0; i < postings.size(); i++) {
+            for (int i = 0; i < readCount; i++) {
                 VertexRecord vertex = verticesById.get(ids.get(i));
                 if (vertex != null && isFirstPosting(postings.get(i), vertex) && termCondition.test(vertex)) {
                     accepted.add(vertex);
                 }
             }
+            firstKeys.clear();
             return accepted;
         });
     }
@@ -83,6 +109,12 @@ final class CandidateVerifier {
     }
 
     private boolean isFirstPosting(byte[] posting, VertexRecord vertex) {
+        byte[] key = firstKeys.computeIfAbsent(vertex.id(), _ -> findFirstKey(vertex));
+        return key.length > 0 && Arrays.mismatch(key, posting) == key.length;
+    }
+
+    /** Returns an empty array if the scan visits no key of {@code vertex}. */
+    private byte[] findFirstKey(VertexRecord vertex) {
         List<Object> values = new ArrayList<>(1);
         for (PropertyValue property : vertex.getValues(index.property())) {
             values.add(property.value());
@@ -90,9 +122,9 @@ final class CandidateVerifier {
         List<byte[]> keys = index.encodeKeys(values);
         for (byte[] key : descending ? keys.reversed() : keys) {
             if (keyCondition.test(key)) {
-                return Arrays.mismatch(key, posting) == key.length;
+                return key;
             }
         }
-        return false;
+        return new byte[0];
     }
 }

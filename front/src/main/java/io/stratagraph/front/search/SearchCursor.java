@@ -78,6 +78,9 @@ public final class SearchCursor {
             }
             return CompletableFuture.completedFuture(page);
         }
+        if (current.verifier().hasRemainder()) {
+            return addAndContinue(current.verifier().verifyRemainder(), false, maxCount);
+        }
         if (plan.isOrdered()
                 && !current.needsSort()
                 && probedCount > 0
@@ -85,23 +88,31 @@ public final class SearchCursor {
                 && sources.stream().skip(1).allMatch(source -> source.getBufferedBytes() < MAX_PROBED_BYTES)) {
             return probeAndSelect().thenCompose(ignored -> next(maxCount));
         }
-        return current.source()
+        CompletableFuture<List<VertexRecord>> verified = current.source()
                 .take(
                         current.needsSort() ? Integer.MAX_VALUE : estimateCandidateCount(maxCount),
                         current.needsSort() ? Long.MAX_VALUE : MAX_CANDIDATE_BYTES)
                 .thenCompose(postings -> {
                     candidateCount += postings.size();
-                    return current.verifier().verify(postings);
-                })
-                .thenCompose(vertices -> {
-                    addResults(vertices, current.needsSort());
-                    return next(maxCount);
+                    return current.verifier().verify(postings, current.needsSort());
                 });
+        return addAndContinue(verified, current.needsSort(), maxCount);
+    }
+
+    private CompletableFuture<List<VertexRecord>> addAndContinue(
+            CompletableFuture<List<VertexRecord>> verified, boolean needsSort, int maxCount) {
+        return verified.thenCompose(vertices -> {
+            addResults(vertices, needsSort);
+            return next(maxCount);
+        });
     }
 
     /** Returns true if {@link #next} is known to return nothing. */
     public boolean isExhausted() {
-        return results.isEmpty() && selection != null && selection.source().getRemainingCount() == 0;
+        return results.isEmpty()
+                && selection != null
+                && !selection.verifier().hasRemainder()
+                && selection.source().getRemainingCount() == 0;
     }
 
     /** Scales {@code resultCount} by the share of candidates that was rejected so far. */

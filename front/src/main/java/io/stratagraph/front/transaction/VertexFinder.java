@@ -282,7 +282,9 @@ final class VertexFinder {
                 search.indexPlan,
                 source.getTimestamp(),
                 query.propertyKeys(),
-                (ids, verification) -> source.readVertices(ids, verification).thenApply(VertexFinder::removeNulls));
+                (ids, verification, readsAll) -> readsAll
+                        ? source.readVertices(ids, verification)
+                        : source.readLeadingVertices(ids, verification));
         return readIndexPage(cursor, Math.clamp(expectedCount, 1, MAX_PAGE_SIZE));
     }
 

@@ -5,10 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.query.Operator;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.PropertyOrder;
+import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.SchemaSpec;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +73,27 @@ class LargeValueIndexTest {
         assertThat(front.applySchema(index)).isEmpty();
         assertThat(front.getCommitCount() - startCount).isGreaterThan(4);
         assertThat(front.verifyGraph().hasDifferences()).isFalse();
+    }
+
+    @Test
+    void returnsLargeVerticesInBoundedPages() {
+        front.applySchema(Front.createIndex(KEY, IndexType.LONG, false));
+        front.addVertices(300, id -> id);
+        List<PropertyValue> body = Front.toProperties("x".repeat(100_000));
+        LongStream.range(0, 300)
+                .forEach(id -> front.write(transaction -> transaction.setProperty(ElementId.of(id), "body", body)));
+        VertexQuery query = Front.createQuery(PropertyFilter.of(KEY, Operator.GTE, 0));
+        List<List<Long>> pages = new ArrayList<>();
+
+        front.read(transaction -> transaction
+                .getReader()
+                .findVertices(
+                        transaction.getReader().planOrderedSearch(query, new PropertyOrder(KEY, false), true), 1000)
+                .thenCompose(page -> page.visitPages(vertices -> pages.add(Front.getIds(vertices)))));
+
+        assertThat(pages).allMatch(page -> page.size() < 100);
+        assertThat(pages.stream().flatMap(List::stream))
+                .isEqualTo(LongStream.range(0, 300).boxed().toList());
     }
 
     @Test
