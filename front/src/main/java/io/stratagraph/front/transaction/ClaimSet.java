@@ -62,6 +62,12 @@ final class ClaimSet {
             }
             owners.addAll(newOwners);
             byte[] value = format.encode(owners);
+            // The claims of one vertex, which may be many, share the array with its id.
+            if (!mutations.isEmpty()
+                    && mutations.getLast() instanceof Mutation.PutClaim last
+                    && Arrays.equals(last.value(), value)) {
+                value = last.value();
+            }
             if (!Arrays.equals(value, storedValue)) {
                 mutations.add(
                         owners.isEmpty()

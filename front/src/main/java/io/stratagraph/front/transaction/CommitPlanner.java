@@ -221,7 +221,9 @@ final class CommitPlanner {
         }
         String createdLabel = change.createdLabel;
         if (createdLabel != null) {
-            mutations.add(new Mutation.CreateVertex(new VertexRecord(change.id, createdLabel, change.properties)));
+            VertexRecord created = new VertexRecord(change.id, createdLabel, change.properties);
+            writes.getSize().checkCreatedVertex(created);
+            mutations.add(new Mutation.CreateVertex(created));
             change.properties.forEach((key, values) -> checkIndex(change.id, createdLabel, key, List.of(), values));
         } else if (!change.dropsStored && stored != null) {
             for (Map.Entry<String, List<PropertyValue>> property : change.properties.entrySet()) {

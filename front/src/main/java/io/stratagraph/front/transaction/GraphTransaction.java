@@ -131,6 +131,11 @@ public final class GraphTransaction {
         keepsDuplicates = true;
     }
 
+    /** Exempts the writes that follow from the limits on their bytes. Only for a bounded batch of elements that a cluster has already held. */
+    public void waiveSizeLimits() {
+        getWriteState().writes().getSize().waiveLimits();
+    }
+
     /** Runs {@code listener} if the writes so far are rolled back or aborted. */
     public void addAbortListener(Runnable listener) {
         abortListeners.add(listener);

@@ -45,13 +45,14 @@ final class ReadSet {
     /** What queries read under {@link Isolation#SNAPSHOT}, and a later write may still require to be validated. */
     private final Set<ReadCondition> snapshotReads = new LinkedHashSet<>();
 
-    /** The vertices of which a query has read all properties. */
-    private final Set<ElementId> whollyReadIds = new HashSet<>();
+    /** The vertices of which a query has read all properties, with the strictest isolation of those reads. */
+    private final Map<ElementId, Isolation> wholeReads = new HashMap<>();
 
     /** The keys of the current request's search hits that have changed since the snapshot. */
     private final Map<ElementId, Set<String>> staleKeys = new HashMap<>();
 
     private Isolation isolation = Isolation.SERIALIZABLE;
+    private int claimCount;
 
     ReadSet(WriteSet writes) {
         this.writes = writes;
@@ -79,6 +80,7 @@ final class ReadSet {
             addCondition(range.list());
         } else if (distinctConditions.add(condition)) {
             conditions.add(condition);
+            claimCount += condition instanceof ReadCondition.Claim ? 1 : 0;
             checkConditionCount();
         }
     }
@@ -89,7 +91,10 @@ final class ReadSet {
             throw SearchComparison.createChangedResultError();
         }
         if (condition instanceof ReadCondition.AllProperties read) {
-            whollyReadIds.add(read.vertex());
+            if (isWhollyRead(read.vertex())) {
+                return;
+            }
+            wholeReads.put(read.vertex(), isolation);
         }
         if (isolation == Isolation.SERIALIZABLE || condition instanceof ReadCondition.Claim) {
             addCondition(condition);
@@ -104,7 +109,7 @@ final class ReadSet {
     /** Fails as retryable if a query has read {@code key} of {@code vertex}, or when one does before {@link #allowStaleReads}. */
     void forbidStaleRead(ElementId vertex, String key) {
         ReadCondition read = new ReadCondition.Property(vertex, key);
-        if (distinctConditions.contains(read) || snapshotReads.contains(read) || whollyReadIds.contains(vertex)) {
+        if (distinctConditions.contains(read) || snapshotReads.contains(read) || wholeReads.containsKey(vertex)) {
             throw SearchComparison.createChangedResultError();
         }
         staleKeys.computeIfAbsent(vertex, _ -> new HashSet<>()).add(key);
@@ -112,6 +117,12 @@ final class ReadSet {
 
     void allowStaleReads() {
         staleKeys.clear();
+    }
+
+    /** The first read of all properties covers every later one, since the transaction only adds to the keys that it has overwritten. */
+    private boolean isWhollyRead(ElementId vertex) {
+        Isolation earlier = wholeReads.isEmpty() ? null : wholeReads.get(vertex);
+        return earlier == isolation || earlier == Isolation.SERIALIZABLE;
     }
 
     private boolean readsStaleKey(ReadCondition condition) {
@@ -129,7 +140,7 @@ final class ReadSet {
     /** Adds what {@code query} tests and returns at {@code vertex}, except what the transaction wrote itself. */
     void addVertexRead(ElementId vertex, VertexQuery query) {
         VertexChange change = writes.findVertexChange(vertex);
-        if (change != null && change.hidesStored()) {
+        if ((change != null && change.hidesStored()) || isWhollyRead(vertex)) {
             return;
         }
         addQueryRead(new ReadCondition.VertexExistence(vertex));
@@ -269,7 +280,8 @@ final class ReadSet {
     }
 
     private void checkConditionCount() {
-        if (getConditionCount() > TransactionLimits.MAX_READ_CONDITION_COUNT) {
+        if (getConditionCount() - (writes.needsAllClaims() ? claimCount : 0)
+                > TransactionLimits.MAX_READ_CONDITION_COUNT) {
             throw StratagraphException.invalidRequest(
                     "The write transaction reads more than maxReadConditionCount=%d keys; split it"
                             .formatted(TransactionLimits.MAX_READ_CONDITION_COUNT));

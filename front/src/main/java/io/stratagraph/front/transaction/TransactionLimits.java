@@ -15,6 +15,9 @@ public final class TransactionLimits {
 
     public static final int MAX_VALUE_BYTES = 1 << 20;
 
+    /** Bounds the vertex ids in the postings of the indexed texts that a transaction writes. No id of up to 128 bytes reaches it. */
+    public static final long MAX_POSTING_BYTES = 1100L << 20;
+
     /** Applies to labels, property keys and idempotency keys, in characters. */
     public static final int MAX_NAME_LENGTH = 1024;
 
@@ -36,20 +39,20 @@ public final class TransactionLimits {
     }
 
     /** Checks that {@code value} can be stored, and returns its approximate encoded size. */
-    static int measureValue(String key, Object value) {
+    static int measureValue(String key, Object value, int maxBytes) {
         if (value instanceof Long || value instanceof Integer || value instanceof Double || value instanceof Boolean) {
             return Long.BYTES;
         }
         return value instanceof String text && text.length() <= MAX_NAME_LENGTH
                 ? UnicodeText.requireWellFormed(text).length()
-                : encodeValue(key, value).length;
+                : encodeValue(key, value, maxBytes).length;
     }
 
-    private static byte[] encodeValue(String key, Object value) {
-        byte[] encoded = ValueCodec.tryEncodeValue(value, MAX_VALUE_BYTES);
+    private static byte[] encodeValue(String key, Object value, int maxBytes) {
+        byte[] encoded = ValueCodec.tryEncodeValue(value, maxBytes);
         if (encoded == null) {
             throw StratagraphException.invalidRequest(
-                    "The value of key=%s has a size above maxValueBytes=%d".formatted(key, MAX_VALUE_BYTES));
+                    "The value of key=%s has a size above maxValueBytes=%d".formatted(key, maxBytes));
         }
         return encoded;
     }

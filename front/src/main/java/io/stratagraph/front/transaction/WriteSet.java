@@ -11,6 +11,7 @@ import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.Schema;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,23 +51,24 @@ final class WriteSet {
     private final Map<ElementId, List<EdgeChange>> edgesBySuppliedId = new HashMap<>();
 
     private boolean hasDroppedVertex;
-    private int writeCount;
-    private long byteCount;
+    private final WriteSize size = new WriteSize();
 
     WriteSet(Schema schema) {
         this.schema = schema;
     }
 
-    int getWriteCount() {
-        return writeCount;
+    WriteSize getSize() {
+        return size;
     }
 
-    long getByteCount() {
-        return byteCount;
+    /** Returns whether the transaction restores elements or drops one vertex, which must succeed however many claims they have. */
+    boolean needsAllClaims() {
+        return !size.isLimited() || (hasDroppedVertex && vertices.size() == 1);
     }
 
     void addVertex(VertexRecord vertex, boolean isIdGenerated) {
-        chargeWrite(TransactionLimits.measureName("label", vertex.label()));
+        size.chargeWrite(vertex.id().getByteCount());
+        size.chargeBytes(TransactionLimits.measureName("label", vertex.label()));
         VertexChange change = vertices.get(vertex.id());
         if (change != null && !change.isDropped()) {
             throw StratagraphException.constraintViolation("A vertex with id=%s already exists".formatted(vertex.id()));
@@ -80,17 +83,14 @@ final class WriteSet {
         VertexChange change = vertices.computeIfAbsent(vertex, VertexChange::new);
         requireNotDropped(vertex);
         if (change.createdLabel == null && !change.properties.containsKey(key)) {
-            chargeWrite(0);
+            size.chargeWrite(vertex.getByteCount());
         }
         putProperty(change, key, values);
     }
 
     private void putProperty(VertexChange change, String key, List<PropertyValue> values) {
-        // Only growth counts, so that appending n values costs n and not n squared bytes.
         List<PropertyValue> previous = change.properties.getOrDefault(key, List.of());
-        int nameSize = TransactionLimits.measureName("property key", key);
-        long growth = measureUnsharedValues(key, values, previous) - measureUnsharedValues(key, previous, values);
-        chargeBytes(Math.max(0, growth) + (previous.isEmpty() ? nameSize : 0));
+        size.chargeValues(key, previous, values);
         List<PropertyValue> newValues = AppendedValues.listNewValues(previous, values);
         writtenValues.recordWrite(change.id, key, newValues);
         if (values.isEmpty() && change.createdLabel != null) {
@@ -99,6 +99,9 @@ final class WriteSet {
             change.properties.put(key, values);
         }
         for (IndexDefinition index : schema.indexes()) {
+            if (index.type() == IndexType.TEXT && index.property().equals(key)) {
+                size.chargeWords(change.id, newValues);
+            }
             if (index.unique() && index.property().equals(key)) {
                 for (ClaimKey claim : index.deriveClaimKeys(newValues)) {
                     claimCandidates
@@ -110,7 +113,7 @@ final class WriteSet {
     }
 
     void dropVertex(ElementId vertex) {
-        chargeWrite(0);
+        size.chargeWrite(vertex.getByteCount());
         VertexChange change = vertices.computeIfAbsent(vertex, VertexChange::new);
         if (change.createdLabel != null && !change.dropsStored) {
             vertices.remove(vertex);
@@ -130,7 +133,9 @@ final class WriteSet {
 
     void addEdge(EdgeRecord edge) {
         EdgeKey key = edge.key();
-        chargeWrite(TransactionLimits.measureName("label", key.label()) + measureProperties(edge.properties()));
+        size.chargeEdgeWrite(key);
+        size.chargeBytes(TransactionLimits.measureName("label", key.label()));
+        size.chargeReplacement(Map.of(), edge.properties());
         if (hasDroppedVertex) {
             requireNotDropped(key.outVertex());
             requireNotDropped(key.inVertex());
@@ -161,11 +166,15 @@ final class WriteSet {
             return;
         }
         if (change == null) {
-            chargeWrite(measureProperties(edge.properties()));
+            size.chargeRemoval(edge);
+            if (properties != null) {
+                size.chargeCopy(edge.properties(), properties);
+            }
             change = appendEdgeChange(edge.key());
             change.stored = edge;
+        } else if (properties != null) {
+            size.chargeReplacement(Objects.requireNonNull(change.current).properties(), properties);
         }
-        chargeBytes(properties == null ? 0 : measureProperties(properties));
         change.current = properties == null ? null : new EdgeRecord(edge.key(), properties);
     }
 
@@ -173,7 +182,7 @@ final class WriteSet {
     void removeStoredEdge(EdgeRecord edge) {
         EdgeChange change = findEdgeChange(edge.key());
         if (change == null) {
-            chargeWrite(measureProperties(edge.properties()));
+            size.chargeRemoval(edge);
             change = appendEdgeChange(edge.key());
         }
         change.stored = edge;
@@ -288,48 +297,6 @@ final class WriteSet {
                         .computeIfAbsent(change.key.localId(), absent -> new ArrayList<>(1))
                         .add(change);
             }
-        }
-    }
-
-    /** Measures the {@code values} that {@code others} does not hold at the same index. */
-    @SuppressWarnings("ReferenceEquality")
-    private static long measureUnsharedValues(String key, List<PropertyValue> values, List<PropertyValue> others) {
-        long size = 0;
-        for (int index = AppendedValues.countSharedValues(values, others); index < values.size(); index++) {
-            PropertyValue value = values.get(index);
-            if (index >= others.size() || others.get(index) != value) {
-                size += TransactionLimits.measureValue(key, value.value()) + measureProperties(value.metaProperties());
-            }
-        }
-        return size;
-    }
-
-    private static long measureProperties(Map<String, Object> properties) {
-        long size = 0;
-        if (!properties.isEmpty()) {
-            for (Map.Entry<String, Object> property : properties.entrySet()) {
-                size += TransactionLimits.measureName("property key", property.getKey())
-                        + TransactionLimits.measureValue(property.getKey(), property.getValue());
-            }
-        }
-        return size;
-    }
-
-    private void chargeWrite(long size) {
-        if (++writeCount > TransactionLimits.MAX_WRITE_COUNT) {
-            throw StratagraphException.invalidRequest(
-                    ("The transaction exceeds maxWriteCount=%d, which includes the edges of dropped vertices; "
-                                    + "split it, for example with bothE().limit(10000).drop()")
-                            .formatted(TransactionLimits.MAX_WRITE_COUNT));
-        }
-        chargeBytes(size);
-    }
-
-    private void chargeBytes(long size) {
-        byteCount += size;
-        if (byteCount > TransactionLimits.MAX_WRITE_BYTES) {
-            throw StratagraphException.invalidRequest("The transaction writes byteCount=%d, above maxWriteBytes=%d"
-                    .formatted(byteCount, TransactionLimits.MAX_WRITE_BYTES));
         }
     }
 }

@@ -77,8 +77,9 @@ record WriteState(SnapshotCache cache, WriteSet writes, ReadSet reads) {
     }
 
     long estimateRetainedBytes() {
-        return writes.getByteCount()
+        return writes.getSize().getByteCount()
+                + writes.getSize().getIdBytes()
                 + cache.getLargeRecordBytes()
-                + ENTRY_BYTES * (writes.getWriteCount() + reads.getConditionCount() + cache.getEntryCount());
+                + ENTRY_BYTES * (writes.getSize().getWriteCount() + reads.getConditionCount() + cache.getEntryCount());
     }
 }

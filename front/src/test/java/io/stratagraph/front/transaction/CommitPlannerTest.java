@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
@@ -148,5 +149,17 @@ class CommitPlannerTest {
                 .addVertices(List.of(
                         new VertexRecord(BUYER, "account", Map.of()), new VertexRecord(SELLER, "account", Map.of())));
         return transaction;
+    }
+
+    @Test
+    void limitsTheClaimsOfSeveralVerticesButNotThoseOfOneDroppedVertex() {
+        transaction.dropVertex(BUYER);
+        for (int count = 0; count <= TransactionLimits.MAX_READ_CONDITION_COUNT; count++) {
+            transaction.registerRead(new ReadCondition.Claim(ClaimKey.forMatch(count)));
+        }
+        transaction.dropVertex(SELLER);
+
+        assertThatThrownBy(() -> transaction.registerRead(new ReadCondition.Claim(ClaimKey.forMatch(-1))))
+                .hasMessageContaining("maxReadConditionCount");
     }
 }

@@ -96,7 +96,7 @@ class WriteSetTest {
             writes.setProperty(FIRST, "notes", List.copyOf(values));
         }
 
-        assertThat(writes.getByteCount()).isBetween(100_000L, 110_000L);
-        assertThat(writes.getWriteCount()).isEqualTo(1);
+        assertThat(writes.getSize().getByteCount()).isBetween(100_000L, 110_000L);
+        assertThat(writes.getSize().getWriteCount()).isEqualTo(1);
     }
 }

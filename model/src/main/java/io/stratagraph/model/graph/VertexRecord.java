@@ -12,6 +12,9 @@ import java.util.Map;
  * @param properties the values of each key; no list is empty
  */
 public record VertexRecord(ElementId id, String label, Map<String, List<PropertyValue>> properties) {
+    /** The most bytes that a client may give the label and properties of a vertex. */
+    public static final int MAX_BYTES = 16 << 20;
+
     public static final Codec<Map<String, List<PropertyValue>>> PROPERTIES_CODEC =
             Codecs.forMap(Codecs.STRING, Codecs.forList(PropertyValue.CODEC));
 
@@ -22,6 +25,10 @@ public record VertexRecord(ElementId id, String label, Map<String, List<Property
                 PROPERTIES_CODEC.encode(writer, vertex.properties);
             },
             reader -> new VertexRecord(ElementId.readFrom(reader), reader.readName(), PROPERTIES_CODEC.decode(reader)));
+
+    public static String describeOversizedVertex(ElementId id) {
+        return "The properties of the vertex with id=%s would exceed maxVertexBytes=%d".formatted(id, MAX_BYTES);
+    }
 
     public List<PropertyValue> getValues(String key) {
         return properties.getOrDefault(key, List.of());

@@ -1,5 +1,6 @@
 package io.stratagraph.protocol.transaction;
 
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.protocol.cluster.ClusterMap;
@@ -12,6 +13,7 @@ import io.stratagraph.protocol.transaction.TransactionMethods.ResolveRequest;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.work.MemoryPool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +49,7 @@ public final class CommitCoordinator {
 
     private final EventLoop loop;
 
+    private final MemoryPool memoryPool;
     private final ClusterView view;
     private final PartitionRouter router;
     private final TransactionRecovery recovery;
@@ -58,6 +61,7 @@ public final class CommitCoordinator {
     public CommitCoordinator(NodeRuntime runtime, ClusterView view) {
         this.loop = runtime.getLoop();
 
+        this.memoryPool = runtime.getMemoryPool();
         this.view = view;
         this.router = view.getRouter();
         this.recovery = new TransactionRecovery(view);
@@ -107,6 +111,15 @@ public final class CommitCoordinator {
                                         .formatted(partition)));
             }
         }
+        Map<Integer, ShareEncoder.EncodedShare> encodedShares = new TreeMap<>();
+        try {
+            ShareEncoder encoder = new ShareEncoder(request, memoryPool.getMaxBytes());
+            shares.forEach((partition, share) ->
+                    encodedShares.put(partition, encoder.encodeShare(partition, share.mutations, share.conditions)));
+        } catch (StratagraphException e) {
+            return CompletableFuture.completedFuture(
+                    new CommitResult.Aborted(AbortReason.TOO_LARGE, e.getDetail(), null));
+        }
         OptionalLong id = view.allocateTransactionId();
         if (id.isEmpty()) {
             return refuseCommit("The front server's latest timestamp has no transaction id left");
@@ -114,7 +127,7 @@ public final class CommitCoordinator {
         TransactionKey key =
                 new TransactionKey(id.getAsLong(), Math.max(request.startTimestamp(), view.getLatestTimestamp()));
         Attempt attempt = new Attempt(request, key, shares.size());
-        attempt.prepare(shares);
+        attempt.prepare(encodedShares);
         return attempt.result;
     }
 
@@ -185,7 +198,7 @@ public final class CommitCoordinator {
             this.outstandingCount = participantCount;
         }
 
-        void prepare(Map<Integer, Share> shares) {
+        void prepare(Map<Integer, ShareEncoder.EncodedShare> shares) {
             int[] participants = new int[shares.size()];
             int index = 0;
             for (int partition : shares.keySet()) {
@@ -206,8 +219,8 @@ public final class CommitCoordinator {
                         request.schemaVersion(),
                         recoveryDelayMillis,
                         participants,
-                        PrepareRecord.MUTATIONS_CODEC.toBytes(share.mutations()),
-                        new PrepareRecord.Conditions(share.conditions(), request.searches()).encodeConditions());
+                        share.mutations(),
+                        share.conditions());
                 getWindow(partition).beginPrepare();
                 router.callLeader(
                                 partition,

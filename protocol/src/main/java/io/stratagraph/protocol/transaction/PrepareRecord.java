@@ -8,6 +8,7 @@ import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.query.SearchCondition;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One participant's share of a transaction. The lists stay encoded, so that a leader copies them into its log and a
@@ -33,7 +34,26 @@ public record PrepareRecord(
     public static final Codec<List<SearchCondition>> SEARCHES_CODEC =
             Codecs.forList(Codecs.forType(SearchCondition.class));
 
+    /** A transaction with so few mutations may write a single element, and so cannot be split. */
+    static final int MAX_ELEMENT_MUTATION_COUNT = 4;
+
+    private static final int MAX_BYTES = 64 << 20;
+
+    /** Leaves room, within the 128 MiB of one message, for the other commands of the log entry. */
+    private static final int MAX_ELEMENT_BYTES = 120 << 20;
+
     private static final int MAX_INLINE_DECODE_BYTES = 32 << 10;
+
+    /**
+     * Returns why a participant cannot log {@code byteCount} encoded bytes with {@code mutationCount} mutations, or null.
+     */
+    public static @Nullable String findSizeViolation(long byteCount, int mutationCount) {
+        int maxBytes = mutationCount <= MAX_ELEMENT_MUTATION_COUNT ? MAX_ELEMENT_BYTES : MAX_BYTES;
+        return byteCount <= maxBytes
+                ? null
+                : "cannot log the transaction's prepareBytes=%d, ids and read keys included, above maxPrepareBytes=%d; split it"
+                        .formatted(byteCount, maxBytes);
+    }
 
     /** Returns whether the prepare entry itself commits the transaction. */
     public boolean hasSingleParticipant() {
@@ -45,16 +65,7 @@ public record PrepareRecord(
     }
 
     /** What the participant validates and locks. */
-    public record Conditions(List<ReadCondition> reads, List<SearchCondition> searches) {
-        public byte[] encodeConditions() {
-            ByteWriter writer = new ByteWriter();
-            CONDITIONS_CODEC.encode(writer, reads);
-            if (!searches.isEmpty()) {
-                SEARCHES_CODEC.encode(writer, searches);
-            }
-            return writer.toByteArray();
-        }
-    }
+    public record Conditions(List<ReadCondition> reads, List<SearchCondition> searches) {}
 
     public Conditions decodeConditions() {
         ByteReader reader = new ByteReader(encodedConditions);

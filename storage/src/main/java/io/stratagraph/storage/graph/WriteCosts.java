@@ -5,7 +5,6 @@ import io.stratagraph.model.Version;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.PropertyValue;
-import io.stratagraph.model.graph.VertexRecord;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -24,8 +23,8 @@ final class WriteCosts {
         /** The length of each written field, which is 0 for a removal. */
         final Map<String, Integer> fieldLengths = new HashMap<>(4);
 
-        /** The length of the label of a created vertex, 0 after a drop, and -1 if the stored row is changed. */
-        int labelLength = -1;
+        /** Whether the vertex is dropped or created. The front server limits a creation, because a restore may exceed the limit. */
+        boolean hidesStored;
 
         long sumFieldLengths() {
             long length = 0;
@@ -75,7 +74,7 @@ final class WriteCosts {
         long byteCount = 0;
         for (Map.Entry<ElementId, RowWrites> entry : writesByVertex.entrySet()) {
             if (byteCount < MAX_INSPECTED_BYTES
-                    && entry.getValue().labelLength < 0
+                    && !entry.getValue().hidesStored
                     && computeExcessBytes(entry.getKey(), entry.getValue(), maxBytes) > 0) {
                 ids.add(entry.getKey());
                 byteCount += vertices.getRowLength(entry.getKey());
@@ -86,7 +85,7 @@ final class WriteCosts {
 
     /** Returns by how much the row would exceed both {@code maxBytes} and its present length, if no field were overwritten. */
     private long computeExcessBytes(ElementId id, RowWrites writes, int maxBytes) {
-        int baseLength = writes.labelLength < 0 ? vertices.getRowLength(id) : writes.labelLength;
+        int baseLength = writes.hidesStored ? 0 : vertices.getRowLength(id);
         return baseLength + writes.sumFieldLengths() - Math.max(maxBytes, baseLength);
     }
 
@@ -113,23 +112,18 @@ final class WriteCosts {
             }
             RowWrites writes = writesByVertex.computeIfAbsent(id, _ -> new RowWrites());
             if (mutation instanceof Mutation.SetProperty write) {
-                writes.fieldLengths.put(write.key(), computeFieldLength(write.key(), Version.ZERO, write.values()));
+                writes.fieldLengths.put(write.key(), computeFieldLength(write.key(), write.values()));
             } else {
                 writes.fieldLengths.clear();
-                writes.labelLength = 0;
-            }
-            if (mutation instanceof Mutation.CreateVertex(VertexRecord vertex)) {
-                writes.labelLength = names.encode(vertex.label()).length;
-                vertex.properties()
-                        .forEach((key, values) -> writes.fieldLengths.put(key, computeFieldLength(key, null, values)));
+                writes.hidesStored = true;
             }
         }
         return writesByVertex;
     }
 
-    private int computeFieldLength(String key, @Nullable Version version, List<PropertyValue> values) {
+    private int computeFieldLength(String key, List<PropertyValue> values) {
         ByteWriter field = new ByteWriter();
-        VertexRow.writeField(field, names.encode(key), version, values);
+        VertexRow.writeField(field, names.encode(key), Version.ZERO, values);
         return values.isEmpty() ? 0 : field.getSize();
     }
 }

@@ -3,6 +3,7 @@ package io.stratagraph.storage.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.ReadCondition;
@@ -204,6 +205,9 @@ final class StorageClient {
             int[] participants,
             PrepareRecord.Conditions conditions,
             List<Mutation> mutations) {
+        ByteWriter encodedConditions = new ByteWriter();
+        PrepareRecord.CONDITIONS_CODEC.encode(encodedConditions, conditions.reads());
+        PrepareRecord.SEARCHES_CODEC.encode(encodedConditions, conditions.searches());
         PrepareRecord record = new PrepareRecord(
                 key,
                 key.attemptTimestamp(),
@@ -211,7 +215,7 @@ final class StorageClient {
                 MANUAL_RECOVERY_DELAY_MILLIS,
                 participants,
                 PrepareRecord.MUTATIONS_CODEC.toBytes(mutations),
-                conditions.encodeConditions());
+                encodedConditions.toByteArray());
         PrepareRequest request =
                 new PrepareRequest(partition, getEpoch(), record, MANUAL_RECOVERY_DELAY_MILLIS / 3, false);
         return submit(() -> view.getRouter()

@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.protocol.transaction.AbortReason;
 import io.stratagraph.protocol.transaction.CommitResult;
+import io.stratagraph.protocol.transaction.PrepareRecord;
 import io.stratagraph.protocol.transaction.TransactionKey;
 import io.stratagraph.protocol.transaction.TransactionMethods;
+import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.simulation.LoopConditions;
 import io.stratagraph.simulation.SimulatedNode;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -141,5 +145,23 @@ class WriteAdmissionTest {
 
     private AbortReason getAbortReason(CompletableFuture<CommitResult> result) {
         return ((CommitResult.Aborted) cluster.await(result)).reason();
+    }
+
+    @Test
+    void leaderRefusesAPrepareAboveTheRecordLimit() {
+        ElementId vertex = client.addVertex(0, 1);
+        List<ReadCondition> reads = Collections.nCopies(70, new ReadCondition.Property(vertex, "k".repeat(1_000_000)));
+
+        TransactionStatus vote = cluster.await(client.startPrepare(
+                0,
+                client.createKey(),
+                new int[] {0},
+                new PrepareRecord.Conditions(reads, List.of()),
+                Collections.nCopies(10, setValue(vertex, 2))));
+
+        assertThat(vote)
+                .isInstanceOfSatisfying(
+                        TransactionStatus.Aborted.class,
+                        aborted -> assertThat(aborted.message()).contains("maxPrepareBytes"));
     }
 }

@@ -70,6 +70,11 @@ final class PrepareLoader implements AutoCloseable {
     }
 
     void start() {
+        String violation = PrepareRecord.findSizeViolation(record.getByteCount(), record.getMutationCount());
+        if (violation != null) {
+            listener.onRejected(AbortReason.TOO_LARGE, violation);
+            return;
+        }
         if (!reserveMemory(WriteQuota.estimateHeldBytes(record))) {
             return;
         }

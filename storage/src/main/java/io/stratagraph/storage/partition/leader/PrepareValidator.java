@@ -3,6 +3,7 @@ package io.stratagraph.storage.partition.leader;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.protocol.cluster.RecoveryMethods;
 import io.stratagraph.protocol.transaction.AbortReason;
 import io.stratagraph.protocol.transaction.PrepareRecord;
@@ -50,11 +51,7 @@ final class PrepareValidator {
                 : null;
         return oversized == null
                 ? null
-                : new Aborted(
-                        AbortReason.TOO_LARGE,
-                        "The properties of the vertex with id=%s would exceed maxVertexBytes=%d"
-                                .formatted(oversized, WriteQuota.MAX_VERTEX_BYTES),
-                        null);
+                : new Aborted(AbortReason.TOO_LARGE, VertexRecord.describeOversizedVertex(oversized), null);
     }
 
     /** Returns why one of {@code mutations} does not agree with the {@link Mutation.MarkVertex marks} of {@code state}, or null. */

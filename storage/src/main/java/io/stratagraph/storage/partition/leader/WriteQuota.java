@@ -1,5 +1,6 @@
 package io.stratagraph.storage.partition.leader;
 
+import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.protocol.transaction.PrepareRecord;
 import io.stratagraph.runtime.work.MemoryAccount;
 import io.stratagraph.runtime.work.MemoryPool;
@@ -14,8 +15,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
  * Large transactions are the first to be refused, and cannot take what small ones need.
  */
 final class WriteQuota {
-    /** The most bytes that a write may give the label and properties of a vertex. */
-    static final int MAX_VERTEX_BYTES = 16 << 20;
+    static final int MAX_VERTEX_BYTES = VertexRecord.MAX_BYTES;
 
     /** A transaction is large once it holds or rewrites this much. */
     private static final int LARGE_BYTES = 64 << 10;
