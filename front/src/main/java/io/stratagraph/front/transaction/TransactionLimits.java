@@ -48,6 +48,11 @@ public final class TransactionLimits {
                 : encodeValue(key, value, maxBytes).length;
     }
 
+    /** Returns {@code value} as a later read returns it. */
+    public static Object convertToStoredForm(String key, Object value) {
+        return ValueCodec.INSTANCE.fromBytes(encodeValue(key, value, MAX_VALUE_BYTES));
+    }
+
     private static byte[] encodeValue(String key, Object value, int maxBytes) {
         byte[] encoded = ValueCodec.tryEncodeValue(value, maxBytes);
         if (encoded == null) {

@@ -5,6 +5,9 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.OffsetDateTime;
 import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.apache.tinkerpop.gremlin.process.traversal.Compare;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
@@ -30,7 +33,25 @@ public final class GremlinValues {
                     == ((Number) Objects.requireNonNull(right)).longValue();
         }
         return GremlinValueComparator.COMPARABILITY.equals(
-                CanonicalValues.canonicalizeNullable(left), CanonicalValues.canonicalizeNullable(right));
+                        CanonicalValues.canonicalizeNullable(left), CanonicalValues.canonicalizeNullable(right))
+                || areEqualAsStored(left, right);
+    }
+
+    /** A {@link BulkSet} is stored as a list, and so also equals that list, at any depth of lists and maps. */
+    private static boolean areEqualAsStored(@Nullable Object left, @Nullable Object right) {
+        if (left instanceof Map<?, ?> first && right instanceof Map<?, ?> second) {
+            return first.keySet().equals(second.keySet())
+                    && first.entrySet().stream()
+                            .allMatch(entry -> areEqual(entry.getValue(), second.get(entry.getKey())));
+        }
+        if (left instanceof BulkSet) {
+            return right instanceof List && areEqualAsStored(right, left);
+        }
+        if (!(left instanceof List<?> list) || !(right instanceof List || right instanceof BulkSet)) {
+            return false;
+        }
+        Iterator<?> others = ((Collection<?>) right).iterator();
+        return list.stream().allMatch(item -> others.hasNext() && areEqual(item, others.next())) && !others.hasNext();
     }
 
     /** Evaluates {@code left comparison right}. Values of different types, and NaN, satisfy only {@code neq}. */

@@ -685,4 +685,22 @@ class TransactionSessionTest {
                         g.mergeV(longMap).constant(Map.of()).asAdmin().getBytecode()))
                 .isEqualTo(OK);
     }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "project('%s').as('match').mergeV(select('match'))",
+                "project('nested').project('%s').as('match').mergeV(select('match'))",
+                "as('new').mergeV([(T.id): '%1$s']).property(set, '%1$s', select('new'))"
+            })
+    void findsTheStoredResultOfAggregateAgain(String steps) throws Exception {
+        WebSocketProbe probe = openProbe(0, DOTNET);
+        for (int count = 0; count < 2; count++) {
+            assertThat(probe.submit(
+                            sessionId, "g.inject(1, 1, 2).aggregate('x').cap('x')." + steps.formatted(sessionId)))
+                    .isEqualTo(OK);
+        }
+
+        assertThat(observer.V().values(sessionId).toList()).hasSize(1);
+    }
 }

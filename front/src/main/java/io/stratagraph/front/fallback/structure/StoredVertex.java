@@ -3,6 +3,7 @@ package io.stratagraph.front.fallback.structure;
 import io.stratagraph.front.query.DetachedElements;
 import io.stratagraph.front.query.TieBreaker;
 import io.stratagraph.front.query.VertexPropertyIds;
+import io.stratagraph.front.transaction.TransactionLimits;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.AppendedValues;
 import io.stratagraph.model.graph.PropertyValue;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
 import org.apache.tinkerpop.gremlin.structure.Direction;
 import org.apache.tinkerpop.gremlin.structure.Edge;
 import org.apache.tinkerpop.gremlin.structure.Graph;
@@ -275,6 +277,7 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
     }
 
     @Override
+    @SuppressWarnings("unchecked")
     public <V> VertexProperty<V> property(
             VertexProperty.@Nullable Cardinality cardinality, String key, @Nullable V value, Object... keyValues) {
         checkNotRemoved();
@@ -286,6 +289,9 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
                 writeValues(key, List.of());
             }
             return VertexProperty.empty();
+        }
+        if (value instanceof BulkSet) {
+            return property(cardinality, key, (V) TransactionLimits.convertToStoredForm(key, value), keyValues);
         }
         List<PropertyValue> values = single ? List.of() : readValues(key);
         Map<String, Object> metaProperties = KeyValues.collectProperties(keyValues);
