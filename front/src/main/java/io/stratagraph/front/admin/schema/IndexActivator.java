@@ -75,7 +75,7 @@ public final class IndexActivator {
     public CompletableFuture<BuildProgress> advance(byte[] continuation) {
         Backfill backfill = decodeContinuation(continuation);
         return schemas.read().thenCompose(schema -> {
-            if (schema.indexes().stream().anyMatch(IndexDefinition::isDropping)) {
+            if (schema.indexes().stream().anyMatch(IndexDefinition::isDropping) && !needsDroppingIndex(schema)) {
                 return finishDrops(schema, continuation);
             }
             List<IndexDefinition> building = schema.withoutRebuilds().indexes().stream()
@@ -91,6 +91,16 @@ public final class IndexActivator {
             }
             return steps.getStatusesByShard().thenCompose(statuses -> advanceIfBuilt(building, statuses));
         });
+    }
+
+    /** Returns whether a dropping index still keeps values unique that a building index with a wider or narrower label covers. */
+    private static boolean needsDroppingIndex(Schema schema) {
+        return schema.withoutRebuilds().indexes().stream()
+                .filter(index -> index.isBuilding() && index.unique())
+                .anyMatch(building -> schema.indexes().stream()
+                        .anyMatch(index -> index.isDropping()
+                                && index.property().equals(building.property())
+                                && index.label().isEmpty() != building.label().isEmpty()));
     }
 
     private CompletableFuture<BuildProgress> pollEdgeOrders(List<EdgeOrder> orders) {
