@@ -58,11 +58,13 @@ final class ShardVerifier {
     private final List<IndexDefinition> indexes;
     private final List<Integer> indexIds;
     private final EventLoop loop;
+    private final ClusterView view;
     private final StorageDigester storage;
     private final List<ReplicaAudit> audits;
 
     ShardVerifier(NodeRuntime runtime, ClusterView view, ShardPlacement shard) {
         loop = runtime.getLoop();
+        this.view = view;
         Schema schema = view.getMap().schema();
         indexes = schema.indexes().stream().filter(index -> !index.isBuilding()).toList();
         indexIds = indexes.stream().map(IndexDefinition::id).toList();
@@ -90,10 +92,22 @@ final class ShardVerifier {
                     }
                     return forEachAudit(audit -> audit.align(logEnds)).thenCompose(_ -> compareSnapshots(logEnds));
                 })
+                .thenCompose(result -> view.getTimestamp().thenApply(_ -> requireIndexes(result)))
                 .whenComplete((result, error) -> {
                     storage.close();
                     audits.forEach(ReplicaAudit::close);
                 });
+    }
+
+    /** A snapshot from after the drop of an index lacks its postings, which is no difference. */
+    private Result requireIndexes(Result result) {
+        if (!view.getMap().schema().indexes().stream()
+                .map(IndexDefinition::id)
+                .toList()
+                .containsAll(indexIds)) {
+            throw StratagraphException.retryable("An index was dropped during the verification");
+        }
+        return result;
     }
 
     /** The side that finishes a pass first may wait for hours, so both are renewed. Aligning an audit again changes nothing. */
