@@ -20,6 +20,8 @@ import java.util.concurrent.TimeUnit;
 /** The operator commands of {@link BackupMethods}. The client holds the session, so any front server can serve each. */
 public final class BackupOperations {
     private static final long PAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final int MAX_ATTEMPT_COUNT = 20;
 
     private final NodeRuntime runtime;
     private final ClusterView view;
@@ -35,9 +37,7 @@ public final class BackupOperations {
                 new AdminOperation(
                         BackupMethods.BEGIN_OPERATION,
                         Role.ADMIN,
-                        _ -> view.getSnapshotTimestamp()
-                                .thenCompose(operations::pinAllPartitions)
-                                .thenApply(BackupMethods.SESSION_CODEC::toBytes)),
+                        _ -> operations.beginSession(1).thenApply(BackupMethods.SESSION_CODEC::toBytes)),
                 new AdminOperation(
                         BackupMethods.READ_OPERATION,
                         Role.ADMIN,
@@ -56,6 +56,20 @@ public final class BackupOperations {
 
     private static PinnedSnapshot decodeSnapshot(byte[] body) {
         return AdminOperation.decodeRequest(BackupMethods.SESSION_CODEC, body).snapshot();
+    }
+
+    /** An index that became ready after the timestamp has replaced its predecessor, so the backup would have neither. */
+    private CompletableFuture<Session> beginSession(int attempt) {
+        return view.getSnapshotTimestamp().thenCompose(timestamp -> {
+            if (view.getMap().schema().indexes().stream()
+                    .allMatch(index -> index.isBuilding() || index.isDropping() || index.isReadyAt(timestamp))) {
+                return pinAllPartitions(timestamp);
+            }
+            if (attempt == MAX_ATTEMPT_COUNT) {
+                throw StratagraphException.retryable("An index is not yet ready at timestamp=" + timestamp);
+            }
+            return runtime.getLoop().delay(RETRY_DELAY_NANOS).thenCompose(_ -> beginSession(attempt + 1));
+        });
     }
 
     private CompletableFuture<Session> pinAllPartitions(long timestamp) {

@@ -2,6 +2,7 @@ package io.stratagraph.verification.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stratagraph.front.admin.BackupOperations;
 import io.stratagraph.front.admin.index.IndexRepairer;
 import io.stratagraph.front.admin.index.IndexVerifier;
 import io.stratagraph.front.admin.schema.IndexActivator;
@@ -33,6 +34,7 @@ import io.stratagraph.protocol.admin.RepairReport;
 import io.stratagraph.protocol.admin.VerificationReport;
 import io.stratagraph.protocol.audit.AuditReport;
 import io.stratagraph.protocol.audit.GraphAudit;
+import io.stratagraph.protocol.backup.BackupMethods;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.NodeConfig;
@@ -98,18 +100,28 @@ public final class Front {
 
     List<String> applySchema(SchemaSpec spec) {
         run(() -> new SchemaStore(view).apply(spec, ApplyOptions.ALLOW_DROP));
-        IndexActivator activator = new IndexActivator(runtime, view, transactions);
+
         List<String> failures = new ArrayList<>();
         byte[] continuation = new byte[0];
         while (true) {
-            byte[] current = continuation;
-            BuildProgress progress = run(() -> activator.advance(current));
+            BuildProgress progress = advanceBuild(continuation);
             failures.addAll(progress.failures());
             if (progress.done()) {
                 return failures;
             }
             continuation = progress.continuation();
         }
+    }
+
+    BuildProgress advanceBuild(byte[] continuation) {
+        return run(() -> new IndexActivator(runtime, view, transactions).advance(continuation));
+    }
+
+    BackupMethods.Session beginBackup() {
+        return BackupMethods.SESSION_CODEC.fromBytes(run(() -> BackupOperations.create(runtime, view)
+                .getFirst()
+                .handler()
+                .apply(new byte[0], transactions.createContext(getDeadlineNanos()))));
     }
 
     /** Stores {@code indexes} as ready and in the key format of release 0.1.0. The graph must be empty. */
@@ -259,7 +271,11 @@ public final class Front {
     }
 
     VerificationReport verify() {
-        return run(new IndexVerifier(runtime, view)::verify);
+        return simulation.await(startVerify());
+    }
+
+    CompletableFuture<VerificationReport> startVerify() {
+        return startOperation(new IndexVerifier(runtime, view)::verify);
     }
 
     void assertAllReplicasExact() {

@@ -8,13 +8,17 @@ import io.stratagraph.front.admin.schema.SchemaStore;
 import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.Timestamps;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.model.schema.Schema;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.admin.ApplyOptions;
+import io.stratagraph.protocol.admin.BuildProgress;
+import io.stratagraph.protocol.admin.VerificationReport;
 import io.stratagraph.protocol.cluster.ClusterStatus;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.index.IndexMethods;
@@ -109,6 +113,53 @@ class SchemaChangeTest {
         front.set(1, "value1");
         assertThat(front.applySchema(UNIQUE_INDEX)).isEmpty();
         assertThat(listIndexes()).containsExactly(UNIQUE_INDEX);
+    }
+
+    @Test
+    void valuesStayUniqueWhileAnIndexOnAllLabelsReplacesOneWithALabel() {
+        front.applySchema(UNIQUE_INDEX);
+        SchemaSpec.Index onAllLabels = new SchemaSpec.Index("", KEY, IndexType.STRING, true);
+        front.run(() -> new SchemaStore(front.view)
+                .apply(new SchemaSpec(List.of(onAllLabels), List.of()), ApplyOptions.ALLOW_DROP));
+
+        BuildProgress progress = BuildProgress.of(false, "");
+        while (!progress.done()) {
+            progress = front.advanceBuild(progress.continuation());
+            assertThatThrownBy(() -> front.set(0, "value999")).hasMessageStartingWith("CONSTRAINT_VIOLATION");
+        }
+
+        assertThat(listIndexes()).containsExactly(onAllLabels);
+    }
+
+    @Test
+    void verifyReportsNoDifferenceForAnIndexThatIsDroppedMeanwhile() {
+        front.applySchema(Front.STRING_INDEX);
+        Front auditor = cluster.addFront(false);
+        IndexCluster.HeldMessages scans = cluster.hold(IndexMethods.SCAN_POSTINGS, SimulatedMessage::isRequest);
+        CompletableFuture<VerificationReport> report = auditor.startVerify();
+        cluster.simulation.runUntil(() -> !scans.messages().isEmpty());
+
+        front.applySchema();
+        cluster.runForSeconds(2);
+        scans.release();
+
+        assertThat(cluster.simulation.await(report).replicas())
+                .isNotEmpty()
+                .allMatch(replica -> replica.state() == VerificationReport.State.EXACT);
+    }
+
+    /** Has the effect of an index that becomes ready between the backup's timestamp and its reading of the schema. */
+    @Test
+    void backupIncludesAnIndexThatBecameReadyAfterItsFirstTimestamp() {
+        front.applySchema(Front.STRING_INDEX);
+        long readyTimestamp = front.run(front.view::getTimestamp) + Timestamps.fromMillis(300);
+        Schema schema = front.view.getMap().schema();
+        assertThat(front.run(() -> front.view.callMetadataLeader(
+                        MetadataProtocol.SET_SCHEMA,
+                        schema.withIndexes(List.of(schema.indexes().getFirst().withReadyTimestamp(readyTimestamp))))))
+                .isTrue();
+
+        assertThat(front.beginBackup().schema().indexes()).containsExactly(Front.STRING_INDEX);
     }
 
     @Test
