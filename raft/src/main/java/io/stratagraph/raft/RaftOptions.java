@@ -7,8 +7,8 @@ import java.time.Duration;
  *
  * @param maxSegmentBytes size up to which write-ahead log segments grow; a node starts with small ones
  * @param retainedLogBytes log size above which state machines are asked to checkpoint and old segments are dropped
- * @param maxRetainedLogBytes log size up to which old segments are kept for a follower that lags. For one that is
- *     rebuilt from a snapshot, the free disk space is the limit
+ * @param maxRetainedLogBytes log size up to which old segments are kept for a follower that lags, as far as the free
+ *     disk space allows. For one that is rebuilt from a snapshot, only that space is the limit
  * @param cacheBytesPerGroup memory for recent entries that are applied but may still be needed by a follower. The
  *     loop's memory pool may lower it
  * @param maxEntryAge about how long an entry that every replica has applied stays in any file, however little is written

@@ -282,22 +282,23 @@ public final class DefaultRaftHost implements RaftHost {
         long position = Math.max(
                 writeAheadLog.findDropPosition(options.retainedLogBytes()), aging.pollAgedPosition(loop.getNanos()));
         if (position > 0) {
-            long forcedPosition = writeAheadLog.findDropPosition(options.maxRetainedLogBytes());
-            long rebuildPosition = forcedPosition == 0 ? 0 : writeAheadLog.findDropPosition(getRebuildLogBytes());
+            long rebuildPosition = writeAheadLog.findDropPosition(getFreeBytesPerLog());
+            long forcedPosition =
+                    Math.max(rebuildPosition, writeAheadLog.findDropPosition(options.maxRetainedLogBytes()));
             List.copyOf(groups.values())
                     .forEach(group -> group.compactLog(position, forcedPosition, rebuildPosition, isCheckpointTick));
-        }
-        if (isCheckpointTick && writeAheadLog.getByteCount() > options.maxRetainedLogBytes()) {
-            // Frees what a rebuild has needed, even if no write follows.
-            writeAheadLog.dropUnusedSegments();
+            if (isCheckpointTick && forcedPosition > 0) {
+                // Frees the files even if no write follows.
+                writeAheadLog.dropUnusedSegments();
+            }
         }
         if (isCheckpointTick) {
             metrics.update(getGroups(), writeAheadLog.getByteCount());
         }
     }
 
-    /** A rebuild that loses its entries must start again, so the node's logs may grow until they equal the free space. */
-    private long getRebuildLogBytes() {
+    /** The node's logs grow for a follower only until they equal the free space. */
+    private long getFreeBytesPerLog() {
         return runtime.getDisk().getFreeBytes() / runtime.getLoopRuntimes().size();
     }
 
