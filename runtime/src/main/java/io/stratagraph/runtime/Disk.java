@@ -20,6 +20,9 @@ public interface Disk {
     /** Returns how many more bytes the file system can store. */
     long getFreeBytes();
 
+    /** Returns the wall time of the last change to the existing file {@code name}, in milliseconds since 1970. */
+    long getModifiedMillis(String name);
+
     /** Opens the store {@code name} of this machine, which is no part of the directory. Empty if the machine offers none. */
     Optional<BootStore> openBootStore(String name);
 

@@ -40,7 +40,16 @@ final class SimulatedDisk implements Disk {
 
     @Override
     public long getFreeBytes() {
-        return Long.MAX_VALUE;
+        return node.getDiskCapacityBytes()
+                - volume.getDirectory().getCurrent().values().stream()
+                        .mapToLong(inode -> inode.getContent().getSize())
+                        .sum();
+    }
+
+    @Override
+    public long getModifiedMillis(String name) {
+        SimulatedInode inode = volume.getDirectory().getCurrent().get(name);
+        return inode == null ? 0 : inode.modifiedMillis;
     }
 
     @Override
@@ -135,6 +144,7 @@ final class SimulatedDisk implements Disk {
             checkOpen();
             if (!loop.isStopped()) {
                 node.checkDiskSpace();
+                inode.modifiedMillis = node.getEpochMillis();
                 inode.write(position, Arrays.copyOfRange(source, offset, offset + length));
             }
         }

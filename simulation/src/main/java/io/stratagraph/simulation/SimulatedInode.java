@@ -31,6 +31,9 @@ final class SimulatedInode {
     private SparseBytes durable = new SparseBytes();
     private long changeCount;
 
+    /** The wall time of the last write. */
+    long modifiedMillis;
+
     SparseBytes getContent() {
         return cached;
     }
@@ -112,6 +115,7 @@ final class SimulatedInode {
         SimulatedInode copy = new SimulatedInode();
         copy.durable = durable.copy();
         copy.cached = durable.copy();
+        copy.modifiedMillis = modifiedMillis;
         return copy;
     }
 

@@ -1,10 +1,12 @@
 package io.stratagraph.simulation;
 
+import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +39,8 @@ public final class SimulatedNode {
     private boolean isSyncFailing;
     private long minSyncNanos = 100_000;
     private long maxSyncNanos = 2_000_000;
+    private long diskCapacityBytes = Long.MAX_VALUE;
+    private int slowSenderCount;
     private Duration wallClockError = Duration.ZERO;
 
     SimulatedNode(Simulation simulation, NodeAddress address, SplittableRandom random) {
@@ -146,6 +150,26 @@ public final class SimulatedNode {
         return simulation.getEpochMillis() + wallClockError.toMillis();
     }
 
+    /** Delays what {@code sender} sends to this node until {@code duration} has passed, as a large frame on a slow link would. */
+    public void receiveSlowly(SimulatedNode sender, Duration duration) {
+        List<SimulatedMessage> delayed = new ArrayList<>();
+        Cancellable interception = simulation
+                .getNetwork()
+                .addInterceptor(message -> message.getSource().equals(sender)
+                        && message.getTarget().equals(this)
+                        && delayed.add(message));
+        slowSenderCount++;
+        simulation.schedule(duration.toNanos(), () -> {
+            slowSenderCount--;
+            interception.cancel();
+            delayed.forEach(SimulatedMessage::deliver);
+        });
+    }
+
+    boolean isReceivingSlowly() {
+        return slowSenderCount > 0;
+    }
+
     /** Closes every connection of the process, as a middlebox would. */
     public void resetConnections() {
         if (process != null) {
@@ -182,6 +206,15 @@ public final class SimulatedNode {
             SimulatedInode file = files.get(random.nextInt(files.size()));
             file.invertByte(random.nextLong(file.getContent().getAllocatedSize() + 1));
         }
+    }
+
+    /** Sets the size from which the reported free space is derived. Writes beyond it still succeed. */
+    public void setDiskCapacityBytes(long byteCount) {
+        diskCapacityBytes = byteCount;
+    }
+
+    long getDiskCapacityBytes() {
+        return diskCapacityBytes;
     }
 
     /** While {@code isFull}, every write fails and takes the node out of service. */

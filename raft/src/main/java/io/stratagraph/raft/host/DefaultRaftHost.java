@@ -279,15 +279,17 @@ public final class DefaultRaftHost implements RaftHost {
             group.tick(tickCount % Timing.HEARTBEAT_TICKS == 0);
         }
         boolean isCheckpointTick = tickCount % CHECKPOINT_REQUEST_TICKS == 0;
+        long expiredPosition = isCheckpointTick ? aging.findExpiredPosition(runtime.getEpochMillis()) : 0;
         long position = Math.max(
-                writeAheadLog.findDropPosition(options.retainedLogBytes()), aging.pollAgedPosition(loop.getNanos()));
+                writeAheadLog.findDropPosition(options.retainedLogBytes()),
+                Math.max(expiredPosition, aging.pollAgedPosition(loop.getNanos())));
         if (position > 0) {
             long rebuildPosition = writeAheadLog.findDropPosition(getFreeBytesPerLog());
             long forcedPosition =
                     Math.max(rebuildPosition, writeAheadLog.findDropPosition(options.maxRetainedLogBytes()));
             List.copyOf(groups.values())
                     .forEach(group -> group.compactLog(position, forcedPosition, rebuildPosition, isCheckpointTick));
-            if (isCheckpointTick && forcedPosition > 0) {
+            if (isCheckpointTick && (forcedPosition > 0 || expiredPosition > 0)) {
                 // Frees the files even if no write follows.
                 writeAheadLog.dropUnusedSegments();
             }

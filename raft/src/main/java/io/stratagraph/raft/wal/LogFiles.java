@@ -47,6 +47,11 @@ record LogFiles(Disk disk, int generation, int logIndex) implements Disk {
     }
 
     @Override
+    public long getModifiedMillis(String name) {
+        return disk.getModifiedMillis(name + getSuffix());
+    }
+
+    @Override
     public Optional<BootStore> openBootStore(String name) {
         return disk.openBootStore(name);
     }

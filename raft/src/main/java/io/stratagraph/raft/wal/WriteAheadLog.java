@@ -9,6 +9,7 @@ import io.stratagraph.runtime.Futures;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +38,9 @@ public final class WriteAheadLog implements AutoCloseable {
 
     /** The live segments by start position. */
     private final TreeMap<Long, Segment> segments = new TreeMap<>();
+
+    /** By end position, when each segment that was found at the start had last been written. */
+    private final TreeMap<Long, Long> recoveredWriteTimes = new TreeMap<>();
 
     private final SegmentAllocator allocator;
 
@@ -69,7 +73,10 @@ public final class WriteAheadLog implements AutoCloseable {
         this.failureListener = failureListener;
         LogRecovery recovery = new LogRecovery(disk, this::getGroupLog);
         List<Segment> recovered = recovery.replaySegments();
-        recovered.forEach(segment -> segments.put(segment.startPosition, segment));
+        for (Segment segment : recovered) {
+            segments.put(segment.startPosition, segment);
+            recoveredWriteTimes.put(segment.getEndPosition(), disk.getModifiedMillis(segment.getFileName()));
+        }
         framePosition = recovered.isEmpty() ? 0 : recovered.getLast().getEndPosition();
         allocator = new SegmentAllocator(disk, maxSegmentBytes, recovery.getNextSequence());
         clearBuffer();
@@ -114,6 +121,18 @@ public final class WriteAheadLog implements AutoCloseable {
             }
         }
         return 0;
+    }
+
+    /** Returns the end of the last live segment that an earlier process wrote before {@code epochMillis}, or 0. */
+    public long findRecoveredPosition(long epochMillis) {
+        recoveredWriteTimes
+                .headMap(segments.isEmpty() ? 0 : segments.firstKey(), true)
+                .clear();
+        return recoveredWriteTimes.descendingMap().entrySet().stream()
+                .filter(entry -> entry.getValue() < epochMillis)
+                .mapToLong(Map.Entry::getKey)
+                .findFirst()
+                .orElse(0);
     }
 
     /** Ends the current segment early if that drops others.  */

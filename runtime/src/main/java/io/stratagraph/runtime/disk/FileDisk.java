@@ -64,6 +64,12 @@ public final class FileDisk implements Disk {
     }
 
     @Override
+    public long getModifiedMillis(String name) {
+        Path path = resolvePath(name);
+        return run("stat", path, () -> Files.getLastModifiedTime(path)).toMillis();
+    }
+
+    @Override
     public Optional<BootStore> openBootStore(String name) {
         return bootStores.apply(name);
     }
