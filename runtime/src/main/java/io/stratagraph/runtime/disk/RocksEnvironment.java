@@ -27,7 +27,7 @@ public final class RocksEnvironment implements AutoCloseable {
 
     private static final long MEBIBYTE = 1 << 20;
     private static final int LEVEL_SIZE_MULTIPLIER = 8;
-    private static final int LEVEL0_FILE_COUNT = 8;
+    static final int LEVEL0_FILE_COUNT = 8;
     /** Prefix filters let a scan skip files, so more can accumulate; see journal/rocksdb-tuning.md. */
     private static final int LEVEL0_FILTERED_FILE_COUNT = 12;
 

@@ -6,6 +6,7 @@ import io.stratagraph.runtime.KeyValueSnapshot;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.WriteBatch;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
@@ -14,11 +15,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractEventListener;
+import org.rocksdb.BackgroundErrorReason;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 import org.rocksdb.WriteOptions;
 
 /**
@@ -31,6 +35,7 @@ public final class RocksStore implements KeyValueStore {
     private final Path directory;
     private final DiskContext context;
     private final Options options;
+    private final AbstractEventListener errorListener;
     private final WriteOptions writeOptions;
     private final RocksDB database;
     private final RocksReader reader;
@@ -43,6 +48,18 @@ public final class RocksStore implements KeyValueStore {
         this.directory = directory;
         this.context = context;
         this.options = environment.createOptions(prefixLength);
+        // After a full disk in a compaction, RocksDB stops compacting but lets writes and flushes succeed.
+        this.errorListener = new AbstractEventListener(AbstractEventListener.EnabledEventCallback.ON_BACKGROUND_ERROR) {
+            @Override
+            public void onBackgroundError(BackgroundErrorReason reason, Status status) {
+                UncheckedIOException _ = context.reportError(
+                        reason == BackgroundErrorReason.COMPACTION ? "compact" : "write",
+                        directory,
+                        new RocksDBException(status));
+            }
+        };
+        options.setListeners(List.of(errorListener));
+
         // memtable_insert_hint_per_batch must stay off: it can link a point key into the list of range tombstones.
         this.writeOptions = new WriteOptions().setDisableWAL(true);
         try {
@@ -61,6 +78,7 @@ public final class RocksStore implements KeyValueStore {
         this.directory = original.directory;
         this.context = context;
         this.options = original.options;
+        this.errorListener = original.errorListener;
         this.writeOptions = original.writeOptions;
         this.database = original.database;
         this.reader = original.reader;
@@ -175,5 +193,6 @@ public final class RocksStore implements KeyValueStore {
         database.close();
         writeOptions.close();
         options.close();
+        errorListener.close();
     }
 }

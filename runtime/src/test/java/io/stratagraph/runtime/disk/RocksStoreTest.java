@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.WriteBatch;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CyclicBarrier;
@@ -16,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,6 +52,49 @@ class RocksStoreTest {
             } finally {
                 store.release();
             }
+        }
+    }
+
+    /** A damaged input file stands in for a full disk, which a test cannot mount. */
+    @Test
+    void failedCompactionTakesTheNodeOutOfServiceWithoutAFurtherWrite(@TempDir Path directory) throws Exception {
+        byte[] incompressibleValue = new byte[4096];
+        new SplittableRandom(1).nextBytes(incompressibleValue);
+        CompletableFuture<String> failure = new CompletableFuture<>();
+        try (RocksEnvironment environment = new RocksEnvironment(64 << 20, Duration.ofDays(1))) {
+            RocksStore store = new RocksStore(directory, 0, environment, new InlineContext() {
+                @Override
+                public void failNode(String message, @Nullable Throwable cause) {
+                    failure.complete(message);
+                }
+            });
+            try {
+                for (int fileCount = 0; fileCount < RocksEnvironment.LEVEL0_FILE_COUNT; fileCount++) {
+                    for (byte key = 0; key < 100; key++) {
+                        store.write(new WriteBatch().put(new byte[] {key}, incompressibleValue));
+                    }
+                    store.flush();
+                    if (fileCount == 0) {
+                        damageTableFile(directory);
+                    }
+                }
+
+                assertThat(failure)
+                        .succeedsWithin(Duration.ofSeconds(30))
+                        .asString()
+                        .contains("Cannot compact");
+            } finally {
+                store.release();
+            }
+        }
+    }
+
+    private static void damageTableFile(Path directory) throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*.sst")) {
+            Path file = files.iterator().next();
+            byte[] content = Files.readAllBytes(file);
+            content[content.length / 2] ^= 1;
+            Files.write(file, content);
         }
     }
 
@@ -87,7 +135,7 @@ class RocksStoreTest {
         return keys;
     }
 
-    private static final class InlineContext implements DiskContext {
+    private static class InlineContext implements DiskContext {
         @Override
         public <T> CompletableFuture<T> runBlocking(Callable<T> work) {
             try {
