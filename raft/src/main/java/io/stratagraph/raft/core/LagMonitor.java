@@ -21,6 +21,10 @@ final class LagMonitor {
         return isCaughtUp;
     }
 
+    boolean isOverdue() {
+        return sampledTarget != NO_SAMPLE && lagTicks > maxLagTicks;
+    }
+
     void tick(long index, long target) {
         if (sampledTarget == NO_SAMPLE) {
             sampledTarget = target;

@@ -39,6 +39,8 @@ public final class Leader {
     /** One element per member of the configuration, except this replica. */
     private final List<Progress> followers = new ArrayList<>();
 
+    private final LagMonitor storeLag = new LagMonitor(Timing.MAX_STORE_LAG_TICKS);
+    private final LagMonitor applyLag = new LagMonitor(Timing.MAX_APPLY_LAG_TICKS);
     private final Election election;
 
     /** The voters of a unanimous election that have not yet stored the first entry under the incarnation that voted. */
@@ -265,6 +267,8 @@ public final class Leader {
         boolean hasState = replica.hasState();
         if (!hasActiveMajority(replica.getConfiguration())) {
             replica.stepDown("it has no responsive, active majority");
+        } else if (hasState && pollLag()) {
+            replica.stepDown("it stores or applies entries much later than its followers");
         } else if (!hasState && tickCount > Timing.STATELESS_LEADER_TICKS) {
             replica.stepDown("it has no state, and no follower has taken over");
         } else if (transferTarget == null
@@ -334,6 +338,19 @@ public final class Leader {
                         isCaughtUp(follower),
                         follower.snapshotIndex > 0))
                 .toList();
+    }
+
+    /** Returns whether the followers have long had an entry that this replica lacks. A transfer would wait for that entry too. */
+    private boolean pollLag() {
+        long followerAppliedIndex = 0;
+        for (Progress follower : followers) {
+            if (isCaughtUp(follower)) {
+                followerAppliedIndex = Math.max(followerAppliedIndex, follower.appliedIndex);
+            }
+        }
+        storeLag.tick(log.getDurableIndex(), replica.getCommitIndex());
+        applyLag.tick(replica.getAppliedIndex(), followerAppliedIndex);
+        return storeLag.isOverdue() || applyLag.isOverdue();
     }
 
     private long getRetainedIndex(Progress follower) {
