@@ -203,8 +203,9 @@ public final class DefaultRaftHost implements RaftHost {
         return transport.getAddress(peerName);
     }
 
-    int getOverloadTicks(int peerStallTicks) {
-        return OVERLOAD_TICKS_PER_STALL_TICK * Math.max(stallMonitor.getStallTicks(), peerStallTicks);
+    /** A follower's own stalls say nothing about its leader, and must not delay the election of the next. */
+    int getOverloadTicks(int peerStallTicks, boolean isLeader) {
+        return OVERLOAD_TICKS_PER_STALL_TICK * Math.max(isLeader ? stallMonitor.getStallTicks() : 0, peerStallTicks);
     }
 
     RestartRecords getRestartRecords() {

@@ -296,7 +296,7 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
 
     @Override
     public int getOverloadTicks(String nodeName) {
-        return host.getOverloadTicks(peerStallTicks.getOrDefault(nodeName, 0));
+        return host.getOverloadTicks(peerStallTicks.getOrDefault(nodeName, 0), isLeader());
     }
 
     @Override
