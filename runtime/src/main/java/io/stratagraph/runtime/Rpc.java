@@ -67,5 +67,11 @@ public interface Rpc {
     /** Reports each outbound connection that closed or could not be opened. A hint only. */
     void addOutboundCloseListener(Consumer<NodeAddress> listener);
 
+    /** Returns whether a frame is arriving slowly on an inbound connection. Its sender runs, but its later messages are delayed. */
+    boolean isRequestInTransit(long connectionId);
+
+    /** Like {@link #isRequestInTransit}, for the responses to the short calls to {@code address}. */
+    boolean isResponseInTransit(NodeAddress address);
+
     ClusterMembership getMembership();
 }

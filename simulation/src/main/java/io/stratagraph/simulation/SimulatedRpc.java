@@ -121,6 +121,16 @@ final class SimulatedRpc implements Rpc {
     }
 
     @Override
+    public boolean isRequestInTransit(long connectionId) {
+        return node.isReceivingSlowly();
+    }
+
+    @Override
+    public boolean isResponseInTransit(NodeAddress address) {
+        return node.isReceivingSlowly();
+    }
+
+    @Override
     public ClusterMembership getMembership() {
         return process.membership;
     }

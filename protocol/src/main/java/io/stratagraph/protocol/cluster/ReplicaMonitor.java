@@ -103,6 +103,10 @@ public final class ReplicaMonitor {
             silentTickCount = 0;
             return false;
         }
+        if (silentTickCount > 0 && runtime.getRpc().isResponseInTransit(getAddress())) {
+            // The responses to probes wait behind it.
+            silentTickCount = 0;
+        }
         if (++silentTickCount % PROBE_PERIOD_TICKS == 0) {
             measureLatency();
         }

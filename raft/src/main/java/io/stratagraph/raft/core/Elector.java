@@ -87,6 +87,14 @@ final class Elector {
         hasLeaderContact = true;
     }
 
+    /** Restarts the timer and returns true, unless the leader is already suspected. */
+    boolean extendLeaderContact(String leaderName) {
+        if (hasLeaderContact) {
+            onLeaderContact(leaderName);
+        }
+        return hasLeaderContact;
+    }
+
     void restartTimer(String contact) {
         lastContact = contact;
         lastContactTick = currentTick;

@@ -66,6 +66,11 @@ final class Follower {
         effects.requestFlush();
     }
 
+    void requestResponse() {
+        isResponseDue = true;
+        effects.requestFlush();
+    }
+
     void learnCommitIndex(long index) {
         leaderCommitIndex = Math.max(leaderCommitIndex, index);
         replica.raiseCommitIndex(Math.min(leaderCommitIndex, verifiedIndex));

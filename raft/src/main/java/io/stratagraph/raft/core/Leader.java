@@ -308,6 +308,13 @@ public final class Leader {
         effects.requestFlush();
     }
 
+    void onFollowerContact(String nodeName) {
+        Progress follower = findFollower(nodeName);
+        if (follower != null) {
+            follower.ticksSinceResponse = 0;
+        }
+    }
+
     void advanceCommitIndex() {
         long previousIndex = confirmedIndex;
         if (awaitedElectors.isEmpty() && log.getDurableIndex() >= firstIndex) {

@@ -181,6 +181,17 @@ public final class Replica {
         }
     }
 
+    /** Reports that a large message of {@code nodeName}, perhaps for another group, delays its heartbeats and responses. */
+    public void onMessageInTransit(String nodeName) {
+        if (leader != null) {
+            leader.onFollowerContact(nodeName);
+        } else if (follower != null
+                && follower.getLeaderName().equals(nodeName)
+                && elector.extendLeaderContact(nodeName)) {
+            follower.requestResponse();
+        }
+    }
+
     /** Reports a closed connection to {@code nodeName}: a hint that its process has ended. */
     public void onConnectionClosed(String nodeName) {
         if (follower != null && follower.getLeaderName().equals(nodeName)) {

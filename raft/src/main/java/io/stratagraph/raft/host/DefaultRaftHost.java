@@ -276,7 +276,9 @@ public final class DefaultRaftHost implements RaftHost {
     private void tick() {
         tickCount++;
         stallMonitor.onTick(tickCount, loop.getNanos());
+        List<String> sendersInTransit = transport.listSendersInTransit();
         for (HostedGroup group : List.copyOf(groups.values())) {
+            sendersInTransit.forEach(group.getReplica()::onMessageInTransit);
             group.tick(tickCount % Timing.HEARTBEAT_TICKS == 0);
         }
         boolean isCheckpointTick = tickCount % CHECKPOINT_REQUEST_TICKS == 0;

@@ -92,6 +92,14 @@ final class PeerTransport {
                 .toList();
     }
 
+    /** Returns the nodes from which a frame is arriving slowly. */
+    List<String> listSendersInTransit() {
+        return peers.values().stream()
+                .filter(peer -> rpc.isRequestInTransit(peer.inboundConnectionId))
+                .map(peer -> peer.name)
+                .toList();
+    }
+
     /** Forgets that nodes reported {@code closedAddress}, since they may return at another one. */
     void onOutboundClosed(NodeAddress closedAddress) {
         for (Peer peer : peers.values()) {

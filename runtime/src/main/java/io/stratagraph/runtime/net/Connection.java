@@ -9,7 +9,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
@@ -51,6 +50,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
 
     final RpcTransport transport;
     final NettyLoop socketLoop;
+    final FrameDecoder decoder = new FrameDecoder(MAX_FRAME_BYTES, System::nanoTime);
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private final Runnable writeTask = this::writeSealedFrames;
     private volatile @Nullable Channel channel;
@@ -100,12 +100,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
             isEstablished = true;
             socketLoop.execute(writeTask);
         });
-        newChannel
-                .pipeline()
-                .addLast(
-                        handshake,
-                        new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
-                        this);
+        newChannel.pipeline().addLast(handshake, decoder, this);
     }
 
     final synchronized OpenFrame getOpenFrame() {

@@ -117,6 +117,16 @@ public final class NettyRpc implements Rpc {
     }
 
     @Override
+    public boolean isRequestInTransit(long connectionId) {
+        return transport.isRequestInTransit(connectionId);
+    }
+
+    @Override
+    public boolean isResponseInTransit(NodeAddress address) {
+        return transport.isResponseInTransit(address);
+    }
+
+    @Override
     public ClusterMembership getMembership() {
         return transport.membership;
     }

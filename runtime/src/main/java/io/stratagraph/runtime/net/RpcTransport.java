@@ -141,6 +141,18 @@ public final class RpcTransport implements AutoCloseable {
         return existing != null && existing.isOpen() ? existing : outbound.compute(destination, this::replaceIfClosed);
     }
 
+    boolean isRequestInTransit(long connectionId) {
+        return isFrameInTransit(inbound.get(connectionId));
+    }
+
+    boolean isResponseInTransit(NodeAddress address) {
+        return isFrameInTransit(outbound.get(new Destination(address, ConnectionKind.DATA)));
+    }
+
+    private static boolean isFrameInTransit(@Nullable Connection connection) {
+        return connection != null && connection.decoder.isFrameInTransit();
+    }
+
     void bindPartition(int partition, int loopIndex) {
         loopIndexesByPartition.put(partition, loopIndex);
     }

@@ -48,6 +48,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a front server's reads and commits do when nodes or links fail partly, in virtual time. */
@@ -214,8 +215,8 @@ class ReadRoutingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {60, 420})
-    void readsLeaveASlowReplicaAndReturn(int delayMillis) {
+    @CsvSource({"60, 3", "420, 5"})
+    void readsLeaveASlowReplicaAndReturn(int delayMillis, int detectionSeconds) {
         SimulatedNode slowNode =
                 cluster.getNode(front.view().getRouter().getLeader(1)).getMachine();
         Cancellable delay = simulation.getNetwork().addInterceptor(message -> {
@@ -227,12 +228,21 @@ class ReadRoutingTest {
             return isDelayed;
         });
 
-        readFor(Duration.ofSeconds(5));
+        readFor(Duration.ofSeconds(detectionSeconds));
         assertThat(readFor(Duration.ofSeconds(10))).isNotEmpty().doesNotContain(slowNode);
         delay.cancel();
         readFor(Duration.ofSeconds(3));
 
         assertThat(readFor(Duration.ofSeconds(1))).containsOnly(slowNode);
+    }
+
+    @Test
+    void readStaysAtAReplicaWhoseResponseIsInTransit() {
+        SimulatedNode leader =
+                cluster.getNode(front.view().getRouter().getLeader(1)).getMachine();
+        frontNode.receiveSlowly(leader, Duration.ofSeconds(1));
+
+        assertThat(readFor(Duration.ofMillis(900))).containsOnly(leader);
     }
 
     @Test

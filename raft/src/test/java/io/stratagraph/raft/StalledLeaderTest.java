@@ -1,0 +1,85 @@
+package io.stratagraph.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.raft.SimulatedRaftCluster.Member;
+import io.stratagraph.simulation.Simulation;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** A leader that makes no progress is replaced, whether or not it still sends heartbeats. */
+class StalledLeaderTest {
+    private final SimulatedRaftCluster cluster = new SimulatedRaftCluster(1, 3, 3, 1, RaftOptions.DEFAULT);
+    private final Simulation simulation = cluster.simulation;
+    private final Member leader = cluster.members.getFirst();
+
+    StalledLeaderTest() {
+        cluster.waitUntilConverged(0);
+    }
+
+    @Test
+    void replacesALeaderWhoseSyncDoesNotEnd() {
+        leader.node.setSyncLatency(Duration.ofHours(1), Duration.ofHours(2));
+        leader.getGroup(0).propose(cluster.createCommand(10));
+
+        assertReplacedWithin(Duration.ofSeconds(4));
+    }
+
+    @Test
+    void replacesALeaderThatAppliesNothing() {
+        leader.stateMachines[0].isLoading = true;
+        leader.getGroup(0).propose(cluster.createCommand(10));
+
+        assertReplacedWithin(Duration.ofSeconds(12));
+    }
+
+    @Test
+    void keepsALeaderWhoseFollowersAreAsSlow() {
+        cluster.members.forEach(member -> member.node.setSyncLatency(Duration.ofSeconds(20), Duration.ofSeconds(21)));
+
+        assertCommitsInItsTerm();
+    }
+
+    @Test
+    void earlierPausesOfAFollowerDoNotDelayTheElection() {
+        for (int count = 0; count < 2; count++) {
+            cluster.members.getLast().node.pause();
+            simulation.runFor(Duration.ofSeconds(2));
+            cluster.members.getLast().node.resume();
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+        leader.node.pause();
+
+        assertReplacedWithin(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void keepsALeaderWhoseEntryIsStillInTransit() {
+        cluster.members.stream()
+                .skip(1)
+                .forEach(member -> member.node.receiveSlowly(leader.node, Duration.ofSeconds(3)));
+
+        assertCommitsInItsTerm();
+    }
+
+    @Test
+    void keepsALeaderWhoseFollowersSendItLargeEntriesOfOtherGroups() {
+        cluster.members.stream()
+                .skip(1)
+                .forEach(member -> leader.node.receiveSlowly(member.node, Duration.ofSeconds(3)));
+
+        assertCommitsInItsTerm();
+    }
+
+    private void assertCommitsInItsTerm() {
+        long term = leader.getGroup(0).getTerm();
+        cluster.replicateCommands(0, 2, 10);
+        assertThat(leader.getGroup(0).getTerm()).isEqualTo(term);
+    }
+
+    private void assertReplacedWithin(Duration timeout) {
+        simulation.runFor(timeout);
+        assertThat(cluster.findLeader(0)).get().isNotEqualTo(leader);
+        cluster.replicateCommands(0, 10, 10);
+    }
+}
