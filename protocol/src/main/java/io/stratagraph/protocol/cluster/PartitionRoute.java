@@ -171,7 +171,7 @@ public final class PartitionRoute {
         return leaderName;
     }
 
-    ReplicaMonitor getMonitor(String nodeName) {
+    public ReplicaMonitor getMonitor(String nodeName) {
         return getReplica(nodeName).monitor;
     }
 

@@ -9,6 +9,7 @@ import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.protocol.transaction.CommitResult;
+import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.simulation.SimulatedMessage;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.storage.partition.read.ReadBarrier;
@@ -121,6 +122,25 @@ class FollowerReadTest {
         cluster.runForMillis(2 * StorageCluster.OPTIONS.historyWindow().toMillis());
 
         assertThat(readFollower(readTimestamp)).containsEntry(0, new ReadResult.NotLeader(leader.getName()));
+    }
+
+    @Test
+    void redirectsAtOnceWhileItsCallsDoNotReachTheLeader() {
+        Cancellable cut = cluster.simulation
+                .getNetwork()
+                .addInterceptor(message -> message.getSource().equals(follower)
+                        && message.getTarget().equals(leader)
+                        && !message.getMethod().name().startsWith("raft."));
+        Map<Integer, ReadResult> firstResults = readFollower(client.getTimestamp());
+        cluster.runForMillis(450);
+        assertThat(firstResults.get(0)).isInstanceOf(ReadResult.NotLeader.class);
+        cluster.runForMillis(2000);
+        assertThat(readFollower(client.getTimestamp()).values())
+                .containsExactly(new ReadResult.NotLeader(leader.getName()));
+
+        cut.cancel();
+        cluster.runForMillis(200);
+        assertThat(awaitValue(readFollower(client.getTimestamp()))).isEqualTo(10L);
     }
 
     private StorageCluster.HeldMessages holdRaftMessages(List<SimulatedNode> targets) {

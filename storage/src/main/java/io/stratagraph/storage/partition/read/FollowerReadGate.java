@@ -1,5 +1,6 @@
 package io.stratagraph.storage.partition.read;
 
+import io.stratagraph.protocol.cluster.ReplicaMonitor;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.runtime.Futures;
@@ -45,6 +46,7 @@ public final class FollowerReadGate implements ReadGate {
     private final PartitionContext context;
     private final PartitionState state;
     private final RaftGroup group;
+    private final ReplicaMonitor leader;
     private final NodeAddress leaderAddress;
     private final long term;
     private final long epoch;
@@ -67,12 +69,12 @@ public final class FollowerReadGate implements ReadGate {
     private boolean isPollScheduled;
     private boolean isClosed;
 
-    public FollowerReadGate(
-            PartitionContext context, PartitionState state, RaftGroup group, NodeAddress leaderAddress) {
+    public FollowerReadGate(PartitionContext context, PartitionState state, RaftGroup group, ReplicaMonitor leader) {
         this.context = context;
         this.state = state;
         this.group = group;
-        this.leaderAddress = leaderAddress;
+        this.leader = leader;
+        this.leaderAddress = leader.getAddress();
         this.term = group.getTerm();
         this.epoch = state.getEpochState().getEpoch();
         this.schemaVersion = state.getSchema().version();
@@ -202,7 +204,11 @@ public final class FollowerReadGate implements ReadGate {
                 timestamp,
                 awaited == null ? null : awaited.prepared.getId(),
                 awaited != null && awaited.isCommitted());
-        return context.runtime().getRpc().call(leaderAddress, ReadBarrier.METHOD, request, BARRIER_TIMEOUT_NANOS);
+        leader.beginCall();
+        return context.runtime()
+                .getRpc()
+                .call(leaderAddress, ReadBarrier.METHOD, request, BARRIER_TIMEOUT_NANOS)
+                .whenComplete((_, error) -> leader.endCall(error));
     }
 
     private void acceptBarrier(long timestamp, ReadBarrier barrier) {
@@ -263,7 +269,9 @@ public final class FollowerReadGate implements ReadGate {
     private void poll() {
         isPollScheduled = false;
         closeIfOutdated();
-        if (getLagNanos() > MAX_LAG_NANOS) {
+        if (leader.isUnreachable()) {
+            close("it cannot reach the leader");
+        } else if (getLagNanos() > MAX_LAG_NANOS) {
             close("it has not applied index=" + unappliedBarriers.getFirst().index);
         }
         long nowNanos = context.loop().getNanos();

@@ -1,7 +1,7 @@
 package io.stratagraph.storage.partition.read;
 
+import io.stratagraph.protocol.cluster.ReplicaMonitor;
 import io.stratagraph.raft.RaftGroup;
-import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.storage.partition.state.PartitionContext;
 import io.stratagraph.storage.partition.state.PartitionState;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +24,7 @@ public final class FollowerReads {
         this.inUseUntilNanos = context.loop().getNanos();
     }
 
-    /** Returns null unless the replica is active and follows a known leader. */
+    /** Returns null unless the replica keeps up with a leader that its calls reach. */
     public @Nullable ReadService findService(PartitionState state, RaftGroup group) {
         hasNewRead = true;
         if (session != null) {
@@ -34,11 +34,18 @@ public final class FollowerReads {
             }
         }
         String leaderName = group.getLeaderName();
-        NodeAddress leaderAddress = leaderName == null ? null : context.view().findAddress(leaderName);
-        if (leaderAddress == null || group.isLeader() || !group.isActive()) {
+        if (leaderName == null
+                || context.view().findAddress(leaderName) == null
+                || group.isLeader()
+                || !group.hasRejoined()) {
             return null;
         }
-        FollowerReadGate gate = new FollowerReadGate(context, state, group, leaderAddress);
+        ReplicaMonitor leader =
+                context.view().getRouter().getRoute(state.getPartition()).getMonitor(leaderName);
+        if (leader.isUnreachable()) {
+            return null;
+        }
+        FollowerReadGate gate = new FollowerReadGate(context, state, group, leader);
         session = new Session(gate, new ReadService(context, state, gate));
         return session.service;
     }
