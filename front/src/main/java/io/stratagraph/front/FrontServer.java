@@ -125,7 +125,17 @@ public final class FrontServer implements AutoCloseable {
     public void start(CompletableFuture<?> warmUp) throws IOException {
         Lane reportingLane = lanes.getFirst();
         CompletableFuture<Boolean> joined = new CompletableFuture<>();
-        reportingLane.runtime().getLoop().execute(() -> reportingLane.view().addListener(_ -> joined.complete(true)));
+        reportingLane
+                .runtime()
+                .getLoop()
+                .execute(() -> reportingLane.view().addListener(map -> {
+                    joined.complete(true);
+                    lanes.stream()
+                            .skip(1)
+                            .forEach(lane -> lane.runtime()
+                                    .getLoop()
+                                    .execute(() -> lane.view().followMap(map)));
+                }));
         reportingLane
                 .runtime()
                 .getLoop()

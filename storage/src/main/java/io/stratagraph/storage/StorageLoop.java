@@ -17,11 +17,10 @@ import io.stratagraph.storage.partition.state.PartitionOptions;
 import io.stratagraph.storage.placement.PlacementAgent;
 import io.stratagraph.storage.placement.WaiverService;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /** What one event loop of a storage node owns: whole partitions, with their log, their cache and a view of the cluster. */
 final class StorageLoop implements AutoCloseable {
-    private static final long MAP_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private static final long MAX_NEXT_LEADER_QUEUE_MILLIS = 20;
 
     final ClusterView view;
@@ -31,11 +30,6 @@ final class StorageLoop implements AutoCloseable {
     final PlacementAgent placement;
     final WaiverService waivers;
     final EventLoop loop;
-
-    /** The version of the first loop's map, which this loop's view must reach. */
-    private long requiredMapVersion;
-
-    private boolean isFetchingMap;
 
     StorageLoop(NodeRuntime runtime, NodeConfig config, RaftOptions raftOptions, PartitionOptions partitionOptions) {
 
@@ -57,13 +51,7 @@ final class StorageLoop implements AutoCloseable {
     /** Takes over {@code ownedPartitions}, and fetches a map that is at least as new as the first loop's {@code map}. */
     void followMap(ClusterMap map, List<Integer> ownedPartitions, long cacheBytes) {
         partitions.addPartitions(ownedPartitions, cacheBytes);
-        requiredMapVersion = map.version();
-        if (view.getMap().version() < requiredMapVersion) {
-            view.addReplicaHints(map.nodes().stream()
-                    .filter(node -> map.metadata().replicas().contains(node.name()))
-                    .toList());
-            fetchMap();
-        }
+        view.followMap(map);
     }
 
     void setWarm(boolean isWarm) {
@@ -93,21 +81,9 @@ final class StorageLoop implements AutoCloseable {
 
     @Override
     public void close() {
-        requiredMapVersion = 0;
         view.close();
         placement.close();
         raftHost.close();
         partitions.close();
-    }
-
-    /** A view accepts a map only together with a timestamp of its own. */
-    private void fetchMap() {
-        if (!isFetchingMap && view.getMap().version() < requiredMapVersion) {
-            isFetchingMap = true;
-            view.getTimestamp().whenComplete((_, _) -> {
-                isFetchingMap = false;
-                loop.schedule(MAP_RETRY_NANOS, this::fetchMap);
-            });
-        }
     }
 }

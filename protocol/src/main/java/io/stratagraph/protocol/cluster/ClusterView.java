@@ -38,6 +38,7 @@ public final class ClusterView implements AutoCloseable {
     private static final long STARTING_HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long RECOVERY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final int MAX_RECOVERY_POLL_COUNT = 60;
+    private static final long MAP_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** Longer than an election of the metadata partition, which every node would otherwise report. */
     private static final long MAX_SILENCE_SECONDS = 5;
@@ -60,6 +61,8 @@ public final class ClusterView implements AutoCloseable {
     /** Whether a placed map has arrived in which no other address holds this node's name. */
     private volatile boolean isReady;
 
+    private long requiredMapVersion;
+    private boolean isFetchingMap;
     private long lastHeartbeatNanos;
     private boolean hasLeaderContact;
     private boolean closed;
@@ -173,6 +176,29 @@ public final class ClusterView implements AutoCloseable {
             getTimestamp()
                     .whenComplete(
                             (timestamp, error) -> runtime.getLoop().schedule(STARTING_HEARTBEAT_NANOS, this::start));
+        }
+    }
+
+    /** Fetches a map that is at least as new as {@code newerMap}, which another loop's view has. An idle view would otherwise miss it. */
+    public void followMap(ClusterMap newerMap) {
+        requiredMapVersion = newerMap.version();
+        if (map.version() < requiredMapVersion) {
+            ignoreExpelledNodes(newerMap);
+            addReplicaHints(newerMap.nodes().stream()
+                    .filter(node -> newerMap.metadata().replicas().contains(node.name()))
+                    .toList());
+            fetchMap();
+        }
+    }
+
+    /** A view accepts a map only together with a timestamp of its own. */
+    private void fetchMap() {
+        if (!closed && !isFetchingMap && map.version() < requiredMapVersion) {
+            isFetchingMap = true;
+            getTimestamp().whenComplete((_, _) -> {
+                isFetchingMap = false;
+                runtime.getLoop().schedule(MAP_RETRY_NANOS, this::fetchMap);
+            });
         }
     }
 
