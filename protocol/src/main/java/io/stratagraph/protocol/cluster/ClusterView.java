@@ -10,10 +10,8 @@ import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.RpcException;
 import io.stratagraph.runtime.RpcMethod;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -54,7 +52,7 @@ public final class ClusterView implements AutoCloseable {
     private final ExpelledNodes expelledNodes;
     private final NodeReadiness readiness;
     private final List<Consumer<ClusterMap>> listeners = new ArrayList<>();
-    private final Map<String, NodeAddress> addresses;
+    private final NodeAddresses addresses;
 
     private final Set<String> hintedReplicas = new LinkedHashSet<>();
     private volatile ClusterMap map = ClusterMap.EMPTY;
@@ -70,8 +68,7 @@ public final class ClusterView implements AutoCloseable {
     public ClusterView(NodeRuntime runtime, NodeConfig config) {
         this.runtime = runtime;
         this.config = config;
-        this.addresses = new HashMap<>(config.metadataVoters());
-        addresses.put(config.name(), config.address());
+        this.addresses = new NodeAddresses(config);
         this.timestamps = new TimestampClient(runtime, this);
         this.router = new PartitionRouter(runtime, this);
         this.selector = new ClusterSelector(runtime, config);
@@ -226,7 +223,7 @@ public final class ClusterView implements AutoCloseable {
     }
 
     public @Nullable NodeAddress findAddress(String nodeName) {
-        return addresses.get(nodeName);
+        return addresses.find(nodeName);
     }
 
     /**
@@ -354,19 +351,12 @@ public final class ClusterView implements AutoCloseable {
     public void addReplicaHints(List<NodeInfo> nodes) {
         for (NodeInfo node : nodes) {
             hintedReplicas.add(node.name());
-            NodeInfo registered = map.findNode(node.name());
-            if (registered != null && !registered.address().equals(node.address())) {
-                setAddress(node);
-            }
-            addresses.putIfAbsent(node.name(), node.address());
+            addresses.addHint(node, map);
         }
     }
 
-    /** This node's own address is the configured one, also while the map still has its predecessor's. */
-    private void setAddress(NodeInfo node) {
-        if (!node.name().equals(config.name())) {
-            addresses.put(node.name(), node.address());
-        }
+    void reportUnreached(String nodeName, NodeAddress address) {
+        addresses.reportFailure(nodeName, address);
     }
 
     /** Returns the nodes that may hold the metadata partition. */
@@ -391,27 +381,21 @@ public final class ClusterView implements AutoCloseable {
     /** Takes the addresses of unknown nodes from a map that is not confirmed, to reach the voters that can confirm it. */
     void learnAddresses(@Nullable ClusterMap unconfirmedMap) {
         if (unconfirmedMap != null) {
-            unconfirmedMap.nodes().forEach(node -> addresses.putIfAbsent(node.name(), node.address()));
+            unconfirmedMap.nodes().stream()
+                    .filter(node -> map.findNode(node.name()) == null)
+                    .forEach(addresses::addAlternative);
         }
     }
 
     /**
-     * Makes {@code newMap} current. The {@code reachedNodes} have just responded at their known addresses, and keep those
-     * until their entry in the map changes: if the voters have moved, they can register only through these addresses.
+     * Makes {@code newMap} current. The {@code reachedNodes} have just responded.
      */
     void install(ClusterMap newMap, List<String> reachedNodes) {
         if (newMap.version() <= map.version() || (newMap.isPlaced() && !selector.requireCluster(newMap.clusterId()))) {
             return;
         }
         LOG.debug("Installing cluster map version={}", newMap.version());
-        for (NodeInfo node : newMap.nodes()) {
-            NodeInfo previous = map.findNode(node.name());
-            if (previous == null
-                    ? !reachedNodes.contains(node.name())
-                    : !previous.address().equals(node.address())) {
-                setAddress(node);
-            }
-        }
+        addresses.update(map, newMap, reachedNodes);
         map = newMap;
         expelledNodes.update(newMap);
         hintedReplicas.clear();

@@ -211,7 +211,15 @@ final class TimestampClient {
                     continue;
                 }
                 unreachedNames.add(name);
-                awaitResponse(name, false, rpc.call(address, MetadataProtocol.GET_TIMESTAMP, request, timeoutNanos));
+                awaitResponse(
+                        name,
+                        false,
+                        rpc.call(address, MetadataProtocol.GET_TIMESTAMP, request, timeoutNanos)
+                                .whenComplete((_, error) -> {
+                                    if (error != null && ReplicaMonitor.isLinkFailure(error)) {
+                                        view.reportUnreached(name, address);
+                                    }
+                                }));
                 if (relayAddress != null && silentNames.contains(name)) {
                     awaitResponse(
                             name,
