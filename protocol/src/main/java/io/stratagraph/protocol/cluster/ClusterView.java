@@ -132,10 +132,7 @@ public final class ClusterView implements AutoCloseable {
         leaderKnown
                 .thenCompose(ignored -> callKnownLeader(MetadataProtocol.HEARTBEAT, heartbeat, HEARTBEAT_NANOS))
                 .whenComplete((mapVersion, error) -> {
-                    if (error != null
-                            && Futures.unwrap(error) instanceof StratagraphException refusal
-                            && refusal.getCode() == ErrorCode.INVALID_REQUEST) {
-                        runtime.failNode(refusal.getDetail(), null);
+                    if (exitIfRefused(error)) {
                         return;
                     }
                     hasLeaderContact = error == null;
@@ -151,6 +148,16 @@ public final class ClusterView implements AutoCloseable {
                             heartbeat.status().ready() && error == null ? HEARTBEAT_NANOS : STARTING_HEARTBEAT_NANOS;
                     runtime.getLoop().schedule(delayNanos, () -> collectHeartbeat(heartbeatSupplier));
                 });
+    }
+
+    private boolean exitIfRefused(@Nullable Throwable error) {
+        if (error != null
+                && Futures.unwrap(error) instanceof StratagraphException refusal
+                && refusal.getCode() == ErrorCode.INVALID_REQUEST) {
+            runtime.failNode(refusal.getDetail(), null);
+            return true;
+        }
+        return false;
     }
 
     /** A release that is too old cannot decode the map, so it asks for the version alone in order to exit with the reason. */
@@ -353,6 +360,23 @@ public final class ClusterView implements AutoCloseable {
             hintedReplicas.add(node.name());
             addresses.addHint(node, map);
         }
+        if (!isReady && hasLastTimestampRoundFailed()) {
+            checkNameConflict(nodes);
+        }
+    }
+
+    /** A process with the name of a running voter may never get a confirmed leader, so it asks all {@code voters} whether it must exit. */
+    private void checkNameConflict(List<NodeInfo> voters) {
+        if (voters.stream()
+                .anyMatch(voter ->
+                        voter.name().equals(config.name()) && !voter.address().equals(config.address()))) {
+            Heartbeat heartbeat = Heartbeat.of(config, NodeStatus.of(false), 0);
+            for (NodeInfo voter : voters) {
+                runtime.getRpc()
+                        .call(voter.address(), MetadataProtocol.HEARTBEAT, heartbeat, HEARTBEAT_NANOS)
+                        .whenComplete((_, error) -> exitIfRefused(error));
+            }
+        }
     }
 
     void reportUnreached(String nodeName, NodeAddress address) {
@@ -388,8 +412,7 @@ public final class ClusterView implements AutoCloseable {
     }
 
     /**
-     * Makes {@code newMap} current. The {@code reachedNodes} have just responded.
-     */
+     * Makes {@code newMap} current. The {@code reachedNodes} have just responded. */
     void install(ClusterMap newMap, List<String> reachedNodes) {
         if (newMap.version() <= map.version() || (newMap.isPlaced() && !selector.requireCluster(newMap.clusterId()))) {
             return;

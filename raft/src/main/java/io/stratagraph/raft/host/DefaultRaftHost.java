@@ -275,6 +275,7 @@ public final class DefaultRaftHost implements RaftHost {
 
     private void tick() {
         tickCount++;
+        transport.tick();
         stallMonitor.onTick(tickCount, loop.getNanos());
         List<String> sendersInTransit = transport.listSendersInTransit();
         for (HostedGroup group : List.copyOf(groups.values())) {
@@ -340,7 +341,7 @@ public final class DefaultRaftHost implements RaftHost {
     }
 
     private void onInboundClosed(long connectionId) {
-        for (String peerName : transport.findSenders(connectionId)) {
+        for (String peerName : transport.onInboundClosed(connectionId)) {
             groups.values().forEach(group -> group.getReplica().onConnectionClosed(peerName));
         }
     }

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends the messages of all groups of a loop, and tracks what is known about each node. */
 final class PeerTransport {
+    /** As long as the metadata leader waits before it gives a name to another address. */
+    private static final int NAME_HOLD_TICKS = 60;
+
     private static final class Peer {
         final String name;
 
@@ -25,6 +28,9 @@ final class PeerTransport {
         NodeAddress resolvedAddress;
 
         long inboundConnectionId = -1;
+
+        /** While positive, the process at {@code reportedAddress} has recently sent a message. */
+        int holdTicks;
 
         Peer(String name) {
             this.name = name;
@@ -58,12 +64,18 @@ final class PeerTransport {
         }
     }
 
-    /** Records what {@code envelope} says about its sender, and returns false if it is meant for another node. */
+    /** Records what {@code envelope} says about its sender, and returns false if it is meant for another node, or comes from a second process with the name of a running one. */
     boolean acceptEnvelope(RpcPeer connection, Envelope envelope) {
         if (!envelope.receiver().equals(nodeName)) {
             return false;
         }
         Peer peer = getPeer(envelope.sender());
+        if (peer.holdTicks > 0
+                && !envelope.senderAddress().equals(peer.reportedAddress)
+                && !envelope.senderAddress().equals(addressResolver.apply(peer.name))) {
+            return false;
+        }
+        peer.holdTicks = NAME_HOLD_TICKS;
         peer.reportedAddress = envelope.senderAddress();
         peer.inboundConnectionId = connection.getConnectionId();
         return true;
@@ -84,12 +96,17 @@ final class PeerTransport {
         return peer.reportedAddress != null ? peer.reportedAddress : resolved;
     }
 
-    /** Returns the nodes whose last message arrived on {@code connectionId}. */
-    List<String> findSenders(long connectionId) {
-        return peers.values().stream()
+    void tick() {
+        peers.values().forEach(peer -> peer.holdTicks = Math.max(0, peer.holdTicks - 1));
+    }
+
+    /** Returns the nodes whose last message arrived on {@code connectionId}. Their processes have probably ended. */
+    List<String> onInboundClosed(long connectionId) {
+        List<Peer> senders = peers.values().stream()
                 .filter(peer -> peer.inboundConnectionId == connectionId)
-                .map(peer -> peer.name)
                 .toList();
+        senders.forEach(peer -> peer.holdTicks = 0);
+        return senders.stream().map(peer -> peer.name).toList();
     }
 
     /** Returns the nodes from which a frame is arriving slowly. */

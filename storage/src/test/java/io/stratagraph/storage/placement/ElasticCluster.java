@@ -106,6 +106,18 @@ final class ElasticCluster {
         node.start();
     }
 
+    /** Starts a process with an empty disk and the name of a running node, and returns its machine. */
+    SimulatedNode startDuplicate(String name) {
+        SimulatedNode holder = machines.get(name);
+        StorageNode holderProcess = storageNodes.get(name);
+        SimulatedNode duplicate = simulation.addNode(name + "-duplicate");
+        machines.put(name, duplicate);
+        startNode(name);
+        machines.put(name, holder);
+        storageNodes.put(name, holderProcess);
+        return duplicate;
+    }
+
     /** Stops the node, and starts it under the same name on a machine with another address. */
     void moveNode(String name, boolean keepsDisk) {
         SimulatedNode previous = machines.get(name);
