@@ -35,7 +35,7 @@ public final class ClusterOperations {
                 JsonOperation.of(
                         AdminProtocol.RECOVER_PARTITIONS,
                         Role.ADMIN,
-                        request -> view.createMajorityRecovery().poll(request)),
+                        request -> view.createMajorityRecovery().validateAndPoll(request)),
                 JsonOperation.of(AdminProtocol.FINALIZE_UPGRADE, Role.ADMIN, () -> finalizeUpgrade(view)),
                 JsonOperation.ofText(AdminProtocol.DECOMMISSION_NODE, Role.ADMIN, view::decommissionNode));
     }

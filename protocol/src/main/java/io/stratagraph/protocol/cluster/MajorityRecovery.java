@@ -72,9 +72,15 @@ public final class MajorityRecovery {
     /** Sends the waivers that {@code request} allows. Never fails. */
     public CompletableFuture<Progress> poll(Request request) {
         Round round = new Round(request);
+        return round.collectInventories().thenCompose(_ -> round.resumePartitions());
+    }
+
+    /** Like {@link #poll}, but fails without an effect if one of the lost nodes cannot be decommissioned together with the others. */
+    public CompletableFuture<Progress> validateAndPoll(Request request) {
+        Round round = new Round(request);
         return round.collectInventories()
-                .thenCompose(_ -> round.reviewLoss(
-                        round.assessPartitions(true), request.lostNodes().isEmpty()));
+                .thenCompose(_ -> round.validateLostNodes())
+                .thenCompose(_ -> round.resumePartitions());
     }
 
     private final class Round {
@@ -100,6 +106,43 @@ public final class MajorityRecovery {
 
         CompletableFuture<?> collectInventories() {
             return askStorageNodes().thenCompose(_ -> fetchMap()).thenCompose(_ -> askStorageNodes());
+        }
+
+        CompletableFuture<Progress> resumePartitions() {
+            return reviewLoss(assessPartitions(true), request.lostNodes().isEmpty());
+        }
+
+        /** Only a running node is refused for lack of other nodes. A map that is not current may lack a voter. */
+        CompletableFuture<?> validateLostNodes() {
+            List<NodeInfo> nodes = request.lostNodes().stream()
+                    .filter(name -> map.isPlaced() && map.findDecommissionState(name) == null)
+                    .filter(name -> isMapCurrent
+                            || map.findNode(name) != null
+                            || !listMetadataVoters().contains(name))
+                    .map(name -> Decommission.requireNode(map, name))
+                    .filter(node -> !map.findPlacements(node.name()).isEmpty())
+                    .toList();
+            ClusterMap next = map;
+            for (NodeInfo node : nodes) {
+                next = next.withDecommission(node.name(), Decommission.State.DRAINING);
+            }
+            ClusterMap finalMap = next;
+            return Futures.collectAll(nodes.stream()
+                    .filter(node -> Decommission.findBlockingReason(finalMap, node.role()) != null)
+                    .map(node -> isRunning(node).thenAccept(isRunning -> {
+                        if (isRunning) {
+                            Decommission.requireRemainingNodes(finalMap, node);
+                        }
+                    }))
+                    .toList());
+        }
+
+        @SuppressWarnings("NullAway") // null is the only value of Void.
+        private CompletableFuture<Boolean> isRunning(NodeInfo node) {
+            return node.role() == NodeRole.STORAGE
+                    ? CompletableFuture.completedFuture(inventories.containsKey(node.name()))
+                    : rpc.call(node.address(), MetadataProtocol.PROBE_NODE, null, RELAY_TIMEOUT_NANOS)
+                            .handle((name, _) -> node.name().equals(name));
         }
 
         Progress assessPartitions(boolean sendsWaivers) {

@@ -2,6 +2,7 @@ package io.stratagraph.storage.placement;
 
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.Decommission;
 import io.stratagraph.protocol.cluster.Decommission.State;
 import io.stratagraph.protocol.cluster.MetadataProtocol.DecommissionProgress;
 import io.stratagraph.protocol.cluster.NodeInfo;
@@ -30,19 +31,13 @@ public final class Decommissions {
         if (state == State.LOST || state == State.REMOVED || (state == State.DRAINING && !isDown)) {
             return map;
         }
-        NodeInfo node = map.findNode(nodeName);
-        if (node == null) {
-            throw StratagraphException.invalidRequest(
-                    "The cluster has no node=%s; `cluster status` lists its nodes".formatted(nodeName));
-        }
+        NodeInfo node = Decommission.requireNode(map, nodeName);
         if (map.findPlacements(nodeName).isEmpty()) {
             return map.withDecommission(nodeName, State.REMOVED);
         }
         ClusterMap next = map.withDecommission(nodeName, isDown ? State.LOST : State.DRAINING);
-        String blockingReason = findBlockingReason(next, node.role());
-        if (blockingReason != null && !isDown) {
-            throw StratagraphException.invalidRequest(
-                    "Cannot decommission node=%s. %s".formatted(nodeName, blockingReason));
+        if (!isDown) {
+            Decommission.requireRemainingNodes(next, node);
         }
         for (PartitionPlacement partition : next.partitions()) {
             if (isDown
@@ -78,21 +73,6 @@ public final class Decommissions {
         return new DecommissionProgress(
                 Objects.requireNonNull(map.findDecommissionState(nodeName)),
                 map.findPlacements(nodeName).size(),
-                node == null ? null : findBlockingReason(map, node.role()));
-    }
-
-    static int countRemainingNodes(ClusterMap map, NodeRole role) {
-        return (int) map.getNodes(role).stream()
-                .filter(node -> map.findDecommissionState(node.name()) == null)
-                .count();
-    }
-
-    private static @Nullable String findBlockingReason(ClusterMap map, NodeRole role) {
-        int requiredCount = role == NodeRole.STORAGE ? map.replicaCount() : map.indexReplicaCount();
-        int remainingCount = countRemainingNodes(map, role);
-        return remainingCount >= requiredCount
-                ? null
-                : "Only %d other %s nodes remain for replicas=%d; add one."
-                        .formatted(remainingCount, role, requiredCount);
+                node == null ? null : Decommission.findBlockingReason(map, node.role()));
     }
 }

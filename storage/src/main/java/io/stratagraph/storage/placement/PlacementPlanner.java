@@ -41,7 +41,7 @@ final class PlacementPlanner {
 
     private PartitionPlacement planMetadata() {
         ReplicaSet set = editPartition(map.metadata());
-        int nodeCount = Decommissions.countRemainingNodes(map, NodeRole.STORAGE);
+        int nodeCount = Decommission.countRemainingNodes(map, NodeRole.STORAGE);
         int voterCount = Math.max(map.replicaCount(), Math.min(set.targets.size(), nodeCount));
         if (nodeCount >= SMALL_METADATA_VOTERS) {
             voterCount = Math.max(
@@ -60,7 +60,7 @@ final class PlacementPlanner {
         ReplicaPlanner replicas = planReplicas(NodeRole.STORAGE, sets, map.replicaCount());
         if (sets.stream().noneMatch(set -> set.isMoving() && set.isChangeable)) {
             boolean countsVoters =
-                    ClusterShape.hasFewerLeadersOnVoters(Decommissions.countRemainingNodes(map, NodeRole.STORAGE));
+                    ClusterShape.hasFewerLeadersOnVoters(Decommission.countRemainingNodes(map, NodeRole.STORAGE));
             LeaderPlanner leaders = new LeaderPlanner(
                     sets,
                     replicas.getCandidates(),

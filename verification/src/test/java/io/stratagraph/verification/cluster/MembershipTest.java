@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.stratagraph.cli.cluster.LocalCluster;
 import io.stratagraph.client.AdminClient;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.admin.AdminProtocol;
+import io.stratagraph.protocol.admin.StatusReport;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.server.local.LocalNode;
 import io.stratagraph.verification.cluster.TestCluster.CommandResult;
@@ -41,6 +43,17 @@ class MembershipTest {
                 for (NodeRole role : List.of(NodeRole.STORAGE, NodeRole.STORAGE, NodeRole.INDEX)) {
                     cluster.addNode(role);
                 }
+                assertThat(test.runCommand("node", "decommission", "storage5", "storage4", "storage3")
+                                .errorOutput())
+                        .contains("Only 2 other storage nodes remain");
+                assertThat(test.runCommand("node", "decommission", "index3", "index9")
+                                .errorOutput())
+                        .contains("has no node=index9");
+                assertThat(client.call(AdminProtocol.GET_STATUS).nodes())
+                        .filteredOn(node -> !node.state().equals("draining"))
+                        .extracting(StatusReport.Node::name)
+                        .contains("storage4", "storage5", "index3");
+
                 cluster.killNode("storage2");
                 assertThat(test.runSuccessfully("node", "decommission", "storage2", "--json"))
                         .contains("\"declared_lost\":true");
