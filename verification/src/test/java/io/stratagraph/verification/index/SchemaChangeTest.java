@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -321,6 +322,18 @@ class SchemaChangeTest {
         front.applySchema(UNIQUE_INDEX);
 
         assertThat(front.view.getMap().schema().indexes()).isEqualTo(before);
+    }
+
+    @Test
+    void buildDoesNotWaitForAReplicaThatIsCutOffFromStorage() {
+        cluster.simulation.getNetwork().partition(List.of(cluster.indexNodes.getFirst()), cluster.storageNodes);
+        long healNanos = cluster.simulation.getNanos() + TimeUnit.SECONDS.toNanos(30);
+        cluster.simulation.schedule(TimeUnit.SECONDS.toNanos(30), cluster.simulation.getNetwork()::heal);
+
+        assertThat(front.applySchema(Front.STRING_INDEX)).isEmpty();
+
+        assertThat(front.find("value7")).containsExactly(7L);
+        assertThat(cluster.simulation.getNanos()).isLessThan(healNanos);
     }
 
     private List<SchemaSpec.Index> listIndexes() {

@@ -27,9 +27,10 @@ public final class ReplicaClient {
         this.view = view;
     }
 
-    /** Returns the statuses of those replicas of {@code shard} that respond. */
-    public CompletableFuture<List<ReplicaStatus>> getStatuses(ShardPlacement shard) {
+    /** Returns the statuses of those replicas of {@code shard} that respond, apart from {@code excludedNames}. */
+    public CompletableFuture<List<ReplicaStatus>> getStatuses(ShardPlacement shard, List<String> excludedNames) {
         return Futures.collectAll(shard.replicas().stream()
+                        .filter(nodeName -> !excludedNames.contains(nodeName))
                         .map(nodeName -> getStatus(nodeName, shard.id())
                                 .thenApply(status -> List.of(status))
                                 .exceptionally(error -> List.of()))

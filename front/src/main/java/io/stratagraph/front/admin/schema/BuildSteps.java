@@ -7,7 +7,9 @@ import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.cluster.ClusterStatus;
 import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.index.KeyRanges;
 import io.stratagraph.protocol.index.PostingScan;
 import io.stratagraph.protocol.index.Postings;
@@ -46,10 +48,18 @@ final class BuildSteps {
         this.replicas = new ReplicaClient(runtime, view);
     }
 
-    /** Returns the statuses of the replicas that respond. */
+    /** Returns the statuses of the replicas that respond. One that is down for the cluster gets no schema, and is left out. */
+    @SuppressWarnings("NullAway") // null is the only value of Void.
     CompletableFuture<List<List<ReplicaStatus>>> getStatusesByShard() {
-        return Futures.collectAll(
-                view.getMap().shards().stream().map(replicas::getStatuses).toList());
+        return view.callAcrossLeaders(MetadataProtocol.GET_STATUS, null).thenCompose(status -> {
+            List<String> downNames = status.reports().stream()
+                    .filter(ClusterStatus.NodeReport::isDown)
+                    .map(report -> report.node().name())
+                    .toList();
+            return Futures.collectAll(view.getMap().shards().stream()
+                    .map(shard -> replicas.getStatuses(shard, downNames))
+                    .toList());
+        });
     }
 
     /** Counts the shards that have a running replica, and whose running replicas have built all {@code indexes}. */
