@@ -70,7 +70,7 @@ public final class Front {
 
     private final Simulation simulation;
     final NodeRuntime runtime;
-    private final TransactionManager transactions;
+    final TransactionManager transactions;
 
     Front(Simulation simulation, SimulatedNode node, NodeConfig config, boolean forwardsIntents) {
         this.simulation = simulation;

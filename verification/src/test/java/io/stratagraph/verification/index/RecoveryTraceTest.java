@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.front.admin.ClusterOperations;
+import io.stratagraph.front.admin.schema.IndexActivator;
+import io.stratagraph.front.admin.schema.SchemaStore;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.Timestamps;
@@ -20,6 +22,8 @@ import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.SchemaSpec;
+import io.stratagraph.protocol.admin.ApplyOptions;
+import io.stratagraph.protocol.admin.BuildProgress;
 import io.stratagraph.protocol.audit.GraphAuditMethods;
 import io.stratagraph.protocol.backup.PinnedSnapshot;
 import io.stratagraph.protocol.cluster.ClusterMap;
@@ -399,6 +403,32 @@ class RecoveryTraceTest {
         }
 
         assertThat(client.verifyGraph().examples()).isEmpty();
+    }
+
+    @Test
+    void buildClaimsAgainWhatAnOldDiskHasLost() {
+        IndexCluster smallCluster = new IndexCluster(1, new ClusterShape(2, 2, 1, 1, 2));
+        Front client = smallCluster.addFront(false);
+        client.addVertices(1500, id -> "value" + id);
+        SchemaSpec spec = new SchemaSpec(List.of(Front.createIndex(KEY, IndexType.STRING, true)), List.of());
+        client.run(() -> new SchemaStore(client.view).apply(spec, ApplyOptions.ALLOW_DROP));
+        smallCluster.runForSeconds(5);
+        SimulatedNode node = smallCluster.storageNodes.getFirst();
+        SimulatedNode.DiskImage oldDisk = node.captureDisk();
+        IndexActivator activator = new IndexActivator(client.runtime, client.view, client.transactions);
+        BuildProgress progress = client.run(() -> activator.advance(new byte[0]));
+        assertThat(progress.continuation()).isNotEmpty();
+
+        node.crash();
+        node.restoreDisk(oldDisk);
+        smallCluster.startStorageNode(node);
+        smallCluster.runForSeconds(4);
+        while (!progress.done()) {
+            byte[] continuation = progress.continuation();
+            progress = client.run(() -> activator.advance(continuation));
+        }
+
+        assertThat(client.find("value0")).containsExactly(0L);
     }
 
     /** Like {@link #restoreOldDisk}, and accepts the loss if the cluster finds one. */

@@ -58,7 +58,8 @@ public final class IndexActivator {
     private final BuildSteps steps;
 
     /** How far the claims of one index have come: through the posting {@code cursor}, or nowhere if it is empty. */
-    private record Backfill(int indexId, byte[] cursor, long postingCount, List<String> duplicates) {
+    private record Backfill(
+            int indexId, long recoveryEpoch, byte[] cursor, long postingCount, List<String> duplicates) {
         static final Codec<Backfill> CODEC = Codecs.forType(Backfill.class);
     }
 
@@ -168,7 +169,8 @@ public final class IndexActivator {
                 building.stream().filter(index -> !index.unique()).toList();
         IndexDefinition first = building.getFirst();
         return plainIndexes.isEmpty()
-                ? claimNextBatch(first, new Backfill(first.id(), new byte[0], 0, List.of()))
+                ? claimNextBatch(
+                        first, new Backfill(first.id(), view.getMap().recovery().epoch(), new byte[0], 0, List.of()))
                 : markReady(plainIndexes);
     }
 
@@ -196,6 +198,11 @@ public final class IndexActivator {
 
     private CompletableFuture<BuildProgress> finishBatch(
             IndexDefinition index, Backfill backfill, BuildSteps.ClaimBatch batch, ClaimBackfill.Progress progress) {
+        if (backfill.recoveryEpoch() != view.getMap().recovery().epoch()) {
+            // Old disks may lack claims behind the cursor, even if no other partition has noticed a loss.
+            return CompletableFuture.completedFuture(BuildProgress.of(
+                    false, "Claiming the unique values of %s again after a restart".formatted(index.getName())));
+        }
         Set<String> duplicates = new LinkedHashSet<>(backfill.duplicates());
         int finishedCount = progress.finishedCount();
         progress.duplicates()
@@ -204,6 +211,7 @@ public final class IndexActivator {
         if (!batch.endsBackfill(finishedCount) && duplicates.size() < MAX_NAMED_COUNT) {
             Backfill next = new Backfill(
                     index.id(),
+                    backfill.recoveryEpoch(),
                     batch.postings().get(finishedCount - 1),
                     backfill.postingCount() + finishedCount,
                     List.copyOf(duplicates));
