@@ -8,6 +8,7 @@ Found by an independent model that tested indexes.
   such a filter and edge scans were not repeated at all.
 - **Fix.** Every search and scan is compared. Edges are compared whole. For a vertex, the keys that differ are recorded, and the request
   fails when it reads one.
-- **Rejected.** Comparing whole vertices would fail each look-up of a busy vertex because of keys that the query never reads.
+- **Rejected.** Comparing whole vertices would fail each look-up of a busy vertex because of keys that the query never reads. A first
+  version also counted the reads of earlier requests, and so failed searches that did not read the key.
 - **Cost.** In `g.tx()`, a label scan or an edge scan reads twice, and fails once an element was added to its result.
 - **Test.** `TransactionSessionTest.failsASearchWhoseLaterStepsTestAChangedElement`.

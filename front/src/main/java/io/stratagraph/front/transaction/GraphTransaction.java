@@ -50,6 +50,7 @@ public final class GraphTransaction {
         this.finder = new VertexFinder(indexClient, snapshot, state, mode == Mode.INTERACTIVE);
         this.reader = new GraphReader(snapshot, finder, state, true);
         this.prefetchReader = state == null ? reader : new GraphReader(snapshot, finder, state, false);
+        startRequest();
     }
 
     /** Returns the reader that makes the transaction serializable over what each query tests and returns. */
@@ -131,7 +132,7 @@ public final class GraphTransaction {
         keepsDuplicates = true;
     }
 
-    /** Exempts the writes that follow from the limits on their bytes. Only for a bounded batch of elements that a cluster has already held. */
+    /** Exempts the writes that follow from the limits on their bytes, except that of a scalar. Only for one element that a cluster may have held. */
     public void waiveSizeLimits() {
         getWriteState().writes().getSize().waiveLimits();
     }
@@ -181,8 +182,12 @@ public final class GraphTransaction {
     /** Continues the transaction for another request of {@code g.tx()}. */
     public void setContext(RequestContext context) {
         snapshot.setContext(context);
-        if (state != null) {
-            state.reads().allowStaleReads();
+        startRequest();
+    }
+
+    private void startRequest() {
+        if (mode == Mode.INTERACTIVE) {
+            getWriteState().reads().startInteractiveRequest();
         }
     }
 

@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,8 +49,8 @@ final class ReadSet {
     /** The vertices of which a query has read all properties, with the strictest isolation of those reads. */
     private final Map<ElementId, Isolation> wholeReads = new HashMap<>();
 
-    /** The keys of the current request's search hits that have changed since the snapshot. */
-    private final Map<ElementId, Set<String>> staleKeys = new HashMap<>();
+    /** That of the current request; null outside {@code g.tx()}. */
+    private @Nullable StaleReadGuard staleReadGuard;
 
     private Isolation isolation = Isolation.SERIALIZABLE;
     private int claimCount;
@@ -87,8 +88,8 @@ final class ReadSet {
 
     /** Adds something that a query read, as far as the isolation requires. */
     void addQueryRead(ReadCondition condition) {
-        if (!staleKeys.isEmpty() && readsStaleKey(condition)) {
-            throw SearchComparison.createChangedResultError();
+        if (staleReadGuard != null) {
+            staleReadGuard.addRead(condition);
         }
         if (condition instanceof ReadCondition.AllProperties read) {
             if (isWhollyRead(read.vertex())) {
@@ -106,31 +107,18 @@ final class ReadSet {
         }
     }
 
-    /** Fails as retryable if a query has read {@code key} of {@code vertex}, or when one does before {@link #allowStaleReads}. */
-    void forbidStaleRead(ElementId vertex, String key) {
-        ReadCondition read = new ReadCondition.Property(vertex, key);
-        if (distinctConditions.contains(read) || snapshotReads.contains(read) || wholeReads.containsKey(vertex)) {
-            throw SearchComparison.createChangedResultError();
-        }
-        staleKeys.computeIfAbsent(vertex, _ -> new HashSet<>()).add(key);
+    void startInteractiveRequest() {
+        staleReadGuard = new StaleReadGuard();
     }
 
-    void allowStaleReads() {
-        staleKeys.clear();
+    StaleReadGuard getStaleReadGuard() {
+        return Objects.requireNonNull(staleReadGuard);
     }
 
     /** The first read of all properties covers every later one, since the transaction only adds to the keys that it has overwritten. */
     private boolean isWhollyRead(ElementId vertex) {
         Isolation earlier = wholeReads.isEmpty() ? null : wholeReads.get(vertex);
         return earlier == isolation || earlier == Isolation.SERIALIZABLE;
-    }
-
-    private boolean readsStaleKey(ReadCondition condition) {
-        if (condition instanceof ReadCondition.Property(ElementId vertex, String key)) {
-            return staleKeys.getOrDefault(vertex, Set.of()).contains(key);
-        }
-        return condition instanceof ReadCondition.AllProperties(ElementId vertex, List<String> excludedKeys)
-                && !Set.copyOf(excludedKeys).containsAll(staleKeys.getOrDefault(vertex, Set.of()));
     }
 
     int getConditionCount() {
@@ -140,7 +128,7 @@ final class ReadSet {
     /** Adds what {@code query} tests and returns at {@code vertex}, except what the transaction wrote itself. */
     void addVertexRead(ElementId vertex, VertexQuery query) {
         VertexChange change = writes.findVertexChange(vertex);
-        if ((change != null && change.hidesStored()) || isWhollyRead(vertex)) {
+        if (change != null && change.hidesStored()) {
             return;
         }
         addQueryRead(new ReadCondition.VertexExistence(vertex));

@@ -263,7 +263,7 @@ final class VertexFinder {
         }
         Stream.concat(hit.properties().keySet().stream(), latest.properties().keySet().stream())
                 .filter(key -> !hit.getValues(key).equals(latest.getValues(key)))
-                .forEach(key -> reads.forbidStaleRead(hit.id(), key));
+                .forEach(key -> reads.getStaleReadGuard().addStaleKey(hit.id(), key));
         return true;
     }
 

@@ -283,7 +283,8 @@ class TransactionSessionTest {
     void acceptsASearchWhoseHitsChangedOnlyInKeysThatItDoesNotRead() throws Exception {
         WebSocketProbe probe = openProbe(0, DOTNET);
         Object id = observer.addV(sessionId).property("note", "clean").id().next();
-        assertThat(probe.submit(sessionId, "g.tx().begin(); g.V(0)")).isEqualTo(OK);
+        assertThat(probe.submit(sessionId, "g.tx().begin(); g.V(%dL).valueMap()".formatted((Long) id)))
+                .isEqualTo(OK);
         observer.V(id).property("seen", true).iterate();
 
         for (String source : SOURCES) {
