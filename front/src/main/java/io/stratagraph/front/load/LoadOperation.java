@@ -29,7 +29,8 @@ public final class LoadOperation {
         return BatchTransactions.runWrite(
                 transactions,
                 context,
-                transaction ->
-                        new RowWriter(transaction).mergeRows(rows, merger).thenApply(LoadResult.CODEC::toBytes));
+                transaction -> RowWriter.create(transaction, batch.rows().size())
+                        .mergeRows(rows, merger)
+                        .thenApply(LoadResult.CODEC::toBytes));
     }
 }

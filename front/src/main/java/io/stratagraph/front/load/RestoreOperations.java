@@ -78,7 +78,8 @@ public final class RestoreOperations {
                         .thenCompose(storedDigest -> {
                             checkDigest(storedDigest, batch.backupDigest());
                             transaction.keepDuplicates();
-                            return new RowWriter(transaction).restoreRows(rows, batch.isResumed());
+                            return RowWriter.create(transaction, batch.rows().size())
+                                    .restoreRows(rows, batch.isResumed());
                         })
                         .thenApply(_ -> LoadResult.CODEC.toBytes(LoadResult.EMPTY)));
     }

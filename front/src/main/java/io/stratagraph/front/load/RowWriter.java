@@ -24,6 +24,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the elements that rows name, in one round per kind, and writes only what the rows change. */
 record RowWriter(GraphTransaction transaction) {
+    /** A refused batch is split down to single rows. Such a row may be an element that grew over many writes, and so has no size limit. */
+    static RowWriter create(GraphTransaction transaction, int rowCount) {
+        if (rowCount == 1) {
+            transaction.waiveSizeLimits();
+        }
+        return new RowWriter(transaction);
+    }
+
     /** Creates the absent elements of a load, and adds properties to the others. */
     CompletableFuture<LoadResult> mergeRows(RowsByKind rows, RowMerger merger) {
         if (!rows.wholeVertices().isEmpty()) {

@@ -61,7 +61,7 @@ final class WriteSet {
         return size;
     }
 
-    /** Returns whether the transaction restores elements or drops one vertex, which must succeed however many claims they have. */
+    /** Returns whether the transaction restores or drops one vertex, which must succeed however many claims it has. */
     boolean needsAllClaims() {
         return !size.isLimited() || (hasDroppedVertex && vertices.size() == 1);
     }

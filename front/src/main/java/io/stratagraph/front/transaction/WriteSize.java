@@ -7,6 +7,7 @@ import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 
@@ -138,7 +139,7 @@ final class WriteSize {
                 size += measureValue(key, value.value(), isLimited)
                         + measureProperties(value.metaProperties(), Map.of(), isLimited);
                 Object id = value.id();
-                idBytes += id == null ? 0 : measureValue(key, id, isLimited);
+                idBytes += id == null ? 0 : TransactionLimits.measureValue(key, id, Integer.MAX_VALUE);
             }
         }
         return size;
@@ -162,7 +163,9 @@ final class WriteSize {
 
     private int measureValue(String key, Object value, boolean limitsValue) {
         measuredCount++;
+        // No release has stored a larger scalar.
+        boolean hasLimit = limitsValue || !(value instanceof Collection || value instanceof Map);
         return TransactionLimits.measureValue(
-                key, value, limitsValue ? TransactionLimits.MAX_VALUE_BYTES : Integer.MAX_VALUE);
+                key, value, hasLimit ? TransactionLimits.MAX_VALUE_BYTES : Integer.MAX_VALUE);
     }
 }

@@ -91,6 +91,24 @@ class LoadAndRestoreTargetTest {
     }
 
     @Test
+    void vertexAboveTheWriteLimitComesBackFromItsBackupAndItsExport(@TempDir Path output) throws IOException {
+        String header = IntStream.range(0, 19).mapToObj(index -> "body" + index).collect(Collectors.joining(","));
+        Path file = Files.writeString(
+                output.resolve("large.csv"), "~id," + header + "\nlarge" + ("," + "x".repeat(900_000)).repeat(19));
+        target.runSuccessfully("load", file.toString());
+        target.runSuccessfully("backup", "create", output.resolve("backup").toString());
+        target.runSuccessfully("query", "g.V().drop()");
+        target.runSuccessfully("backup", "restore", output.resolve("backup").toString());
+        target.runSuccessfully("export", output.resolve("export").toString());
+        target.runSuccessfully("query", "g.V().drop()");
+        target.runSuccessfully("load", output.resolve("export").toString());
+
+        assertThat(target.runSuccessfully("query", "g.V('large').has('body0').has('body18').id()")
+                        .lines())
+                .containsExactly("large");
+    }
+
+    @Test
     void loadSkipsAnAdvertisedAddressOfAnotherCluster() throws IOException {
         Path file = Files.writeString(
                 directory.resolve("vertices.csv"),

@@ -77,7 +77,7 @@ class TransactionSizeTest {
 
     static Stream<Map<String, List<PropertyValue>>> listOversizedProperties() {
         return Stream.of(
-                Map.of("large", Front.toProperties(MEGABYTE + MEGABYTE)),
+                Map.of("large", Front.toProperties(List.of(MEGABYTE, MEGABYTE))),
                 Map.of("many", Collections.nCopies(20, PropertyValue.of(MEGABYTE))),
                 Map.of("multibyte", Collections.nCopies(6_000, PropertyValue.of("€".repeat(1000)))));
     }
@@ -101,7 +101,8 @@ class TransactionSizeTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void removesAStoredEdgeAboveTheLimits(boolean dropsVertex) {
-        EdgeRecord edge = new EdgeRecord(ScriptRunner.createEdge(0, 1, 1).key(), Map.of("notes", MEGABYTE.repeat(17)));
+        EdgeRecord edge = new EdgeRecord(
+                ScriptRunner.createEdge(0, 1, 1).key(), Map.of("notes", Collections.nCopies(17, MEGABYTE)));
         runner.commitWrites(transaction -> {
             transaction.waiveSizeLimits();
             transaction.addEdge(edge);
