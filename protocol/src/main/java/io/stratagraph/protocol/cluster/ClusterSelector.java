@@ -48,6 +48,12 @@ final class ClusterSelector {
         }
     }
 
+    /** Returns whether a node of an existing cluster has just tried to connect, and this node may yet follow it. */
+    boolean isDeciding() {
+        return firstRefusalNanos != null
+                && runtime.getLoop().getNanos() - firstRefusalNanos < 2 * MAJORITY_TIMEOUT_NANOS;
+    }
+
     /** Joins {@code clusterId}. If the node belongs to another cluster, takes it out of service and returns false. */
     boolean requireCluster(ClusterId clusterId) {
         ClusterMembership membership = runtime.getRpc().getMembership();

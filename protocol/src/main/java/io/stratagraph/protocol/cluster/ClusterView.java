@@ -216,6 +216,11 @@ public final class ClusterView implements AutoCloseable {
         return map;
     }
 
+    /** Returns whether this node may be about to join an existing cluster, so that it must not found one. */
+    public boolean isSelectingCluster() {
+        return selector.isDeciding();
+    }
+
     public NodeConfig getConfig() {
         return config;
     }

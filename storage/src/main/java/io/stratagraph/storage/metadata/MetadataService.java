@@ -147,8 +147,7 @@ public final class MetadataService implements AutoCloseable {
                         .reviewLoss(accepted.ids())
                         .thenApply(RecoveryMethods.PartitionIds::new));
         rpc.register(MetadataProtocol.GET_TIMESTAMP, (peer, request) -> handleTimestampRequest(request));
-        rpc.register(
-                MetadataProtocol.HEARTBEAT, (peer, heartbeat) -> requireLeader().handleHeartbeat(heartbeat));
+        rpc.register(MetadataProtocol.HEARTBEAT, (peer, heartbeat) -> handleHeartbeat(heartbeat));
         rpc.register(
                 MetadataProtocol.SET_SCHEMA, (peer, schema) -> requireLeader().setSchema(schema));
         rpc.register(
@@ -186,6 +185,14 @@ public final class MetadataService implements AutoCloseable {
                 : leader.grantTimestamp(request)
                         .thenApply(grant -> new TimestampResponse(
                                 term, group.getIncarnation(), group.getActivationIndex(), grant, hints));
+    }
+
+    /** The heartbeat that completes the first placement gives the cluster its id. */
+    private CompletableFuture<Long> handleHeartbeat(MetadataProtocol.Heartbeat heartbeat) {
+        if (!runtime.getRpc().getMembership().getClusterId().isAssigned() && view.isSelectingCluster()) {
+            throw MetadataLeader.createNotLeaderError(config);
+        }
+        return requireLeader().handleHeartbeat(heartbeat);
     }
 
     private MetadataLeader requireLeader() {

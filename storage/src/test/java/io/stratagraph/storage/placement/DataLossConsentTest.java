@@ -103,6 +103,21 @@ class DataLossConsentTest {
     }
 
     @Test
+    void emptyVotersAndNewNodesFoundNoSecondClusterBesideASurvivor() {
+        startCluster(4);
+        ClusterMap original = cluster.getMap();
+        List<String> voters = List.of("storage1", "storage2", "storage3");
+        voters.stream().map(cluster.machines::get).forEach(SimulatedNode::kill);
+        cluster.startNode(cluster.addMachine().getName());
+        cluster.addIndexNode("index2");
+        restartEmpty(voters.toArray(String[]::new));
+
+        cluster.acceptDataLoss();
+        cluster.waitUntilReady("storage1");
+        assertThat(cluster.getMap().clusterId()).isEqualTo(original.clusterId());
+    }
+
+    @Test
     void clusterWithOnlyEmptyStorageNodesIsUnrecoverable() {
         startCluster(3);
         restartEmpty("storage1", "storage2", "storage3");

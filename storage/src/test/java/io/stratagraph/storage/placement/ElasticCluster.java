@@ -71,8 +71,7 @@ final class ElasticCluster {
         initial.subList(0, Math.max(3, replicaCount))
                 .forEach(node -> metadataVoters.put(node.getName(), node.getAddress()));
         initial.forEach(node -> startNode(node.getName()));
-        SimulatedNode index = simulation.addNode("index1");
-        new ClusterView(index.start(), createConfig(index, NodeRole.INDEX)).start(() -> NodeStatus.of(true));
+        addIndexNode("index1");
         SimulatedNode front = simulation.addNode("front1");
         clientRuntime = front.start();
         view = new ClusterView(clientRuntime, createConfig(front, NodeRole.FRONT));
@@ -92,6 +91,11 @@ final class ElasticCluster {
         startNode(name);
         simulation.runUntil(() -> getMap().findNode(name) != null);
         return name;
+    }
+
+    void addIndexNode(String name) {
+        SimulatedNode index = simulation.addNode(name);
+        new ClusterView(index.start(), createConfig(index, NodeRole.INDEX)).start(() -> NodeStatus.of(true));
     }
 
     void startNode(String name) {
@@ -266,7 +270,7 @@ final class ElasticCluster {
         return clientRuntime.getLoop().getNanos() + REQUEST_TIMEOUT_NANOS;
     }
 
-    private SimulatedNode addMachine() {
+    SimulatedNode addMachine() {
         SimulatedNode machine = simulation.addNode("storage" + (machines.size() + 1));
         machines.put(machine.getName(), machine);
         return machine;
