@@ -128,7 +128,11 @@ final class ClaimSet {
     private void acquireValue(IndexDefinition index, ElementId vertex, ClaimKey key) {
         Change<ElementId> change = getChange(key, ClaimOwners.VERTICES);
         change.newOwners.add(vertex);
-        change.violation = () -> StratagraphException.constraintViolation(
+        change.violation = () -> createValueViolation(index, vertex);
+    }
+
+    static StratagraphException createValueViolation(IndexDefinition index, ElementId vertex) {
+        return StratagraphException.constraintViolation(
                 "Another vertex has the value that vertex=%s would have in unique index=%s"
                         .formatted(vertex, index.getName()));
     }

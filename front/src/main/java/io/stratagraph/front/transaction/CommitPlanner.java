@@ -4,6 +4,7 @@ import io.stratagraph.front.read.Page;
 import io.stratagraph.front.read.Snapshot;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.Mutation;
@@ -42,6 +43,7 @@ final class CommitPlanner {
     private final ReadSet reads;
     private final Map<ElementId, VertexRecord> storedVertices = new HashMap<>();
     private final ClaimSet claims = new ClaimSet();
+    private final List<RoundedUniqueCheck> roundedChecks = new ArrayList<>(0);
     private final List<Mutation> mutations = new ArrayList<>();
 
     /** Null unless the transaction writes to a unique index that awaits its rebuild. */
@@ -255,6 +257,14 @@ final class CommitPlanner {
     private void moveClaims(
             IndexDefinition index, ElementId vertex, List<PropertyValue> oldValues, List<PropertyValue> newValues) {
         claims.replaceValues(index, vertex, oldValues, newValues);
+        for (PropertyValue property : newValues) {
+            List<ClaimKey> roundedClaims = UniqueLookups.listRoundedClaims(index, property.value());
+            if (!roundedClaims.isEmpty()
+                    && !keepsDuplicates
+                    && oldValues.stream().noneMatch(old -> old.value().equals(property.value()))) {
+                roundedChecks.add(new RoundedUniqueCheck(index, vertex, property.value(), roundedClaims));
+            }
+        }
         if (index.isBuilding()) {
             claims.claimRespelledValues(
                     index, vertex, oldValues, newValues, snapshot.getSchema().isRebuild(index));
@@ -274,7 +284,9 @@ final class CommitPlanner {
     }
 
     private CompletableFuture<List<Mutation>> planClaims() {
-        return state.planClaims(claims, keepsDuplicates).thenApply(claimMutations -> {
+        CompletableFuture<?> checks = Futures.collectAll(
+                roundedChecks.stream().map(check -> check.checkOwners(state)).toList());
+        return state.planClaims(claims, keepsDuplicates).thenCombine(checks, (claimMutations, _) -> {
             mutations.addAll(claimMutations);
             mutations.addAll(writes.getExplicitMutations());
             return mutations;

@@ -7,7 +7,9 @@ import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.ValuePredicate;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.Schema;
+import io.stratagraph.model.value.GremlinValues;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -59,12 +61,23 @@ final class UniqueLookups {
         List<ClaimKey> claims = new ArrayList<>(operands.size());
         for (Object operand : operands) {
             ClaimKey claim = operand != null && hasOneClaim(index, operand) ? index.findClaimKey(operand) : null;
-            if (claim == null) {
+            if (operand == null || claim == null) {
                 return null;
             }
             claims.add(claim);
+            claims.addAll(listRoundedClaims(index, operand));
         }
         return claims;
+    }
+
+    /** Returns the further claims of the numbers that equal {@code value} after rounding. */
+    static List<ClaimKey> listRoundedClaims(IndexDefinition index, Object value) {
+        return index.type() != IndexType.DOUBLE
+                ? List.of()
+                : GremlinValues.listRoundedEquals(value).stream()
+                        .map(index::findClaimKey)
+                        .filter(Objects::nonNull)
+                        .toList();
     }
 
     /** A filter compares addresses as strings, as their literal claims do. */

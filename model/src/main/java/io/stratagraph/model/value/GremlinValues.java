@@ -4,6 +4,7 @@ import io.stratagraph.model.schema.IndexType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
@@ -76,6 +77,26 @@ public final class GremlinValues {
             return inequality == Compare.lte || inequality == Compare.gte;
         }
         return (inequality == Compare.lt || inequality == Compare.lte) ? left < right : left > right;
+    }
+
+    /**
+     * Returns the numbers that equal {@code value} only after rounding, and so have other keys in a {@code double} index: a float equals
+     * the decimal that it prints as, and the ints that round to it.
+     */
+    public static List<Number> listRoundedEquals(Object value) {
+        List<Number> candidates = new ArrayList<>(0);
+        if (value instanceof BigDecimal || value instanceof BigInteger || value instanceof Integer) {
+            candidates.add(((Number) value).floatValue());
+        } else if (value instanceof Float number && Float.isFinite(number)) {
+            candidates.add(new BigDecimal(number.toString()));
+            long margin = Math.abs(number) > 0x1p31 ? -1 : (long) Math.ulp(number) / 2;
+            for (long offset = -margin; offset <= margin; offset++) {
+                candidates.add((int) (number.longValue() + offset));
+            }
+        }
+        candidates.removeIf(
+                candidate -> candidate.doubleValue() == ((Number) value).doubleValue() || !areEqual(candidate, value));
+        return candidates;
     }
 
     /** Returns whether {@code value} {@link #areEqual equals} one of {@code members}. */

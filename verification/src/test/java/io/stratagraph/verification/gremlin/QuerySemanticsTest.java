@@ -53,6 +53,7 @@ class QuerySemanticsTest {
                 indexes:
                   - {label: account, property: risk, type: long}
                   - {label: account, property: tag, type: string}
+                  - {label: plan, property: price, type: double, unique: true}
                   - {label: address, property: street, type: text}
                 """);
         driver = cluster.openDriver(0);
@@ -202,6 +203,21 @@ class QuerySemanticsTest {
                     .as(source)
                     .isEqualTo("[10]");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"19.99f, 19.99m, 19.99d", "19.99m, 19.99f, 19.989999771118164d", "16777217, 16777216f, 16777216", "16777216f, 16777217, 16777217L"})
+    void findsAndRefusesAUniqueNumberThatIsEqualAfterRounding(String stored, String equal, String unequal) {
+        String addition = "g.addV('plan').property('price',%s).iterate();";
+        runScript(client, CREATE_GRAPH);
+        assertThatThrownBy(() -> runScript(client, addition.formatted(stored) + addition.formatted(equal))).hasMessageContaining("CONSTRAINT_VIOLATION");
+        runScript(client, addition.formatted(stored));
+
+        for (String source : SOURCES) {
+            assertThat(runScript(client, source + ".V().has('plan','price',%s).count()".formatted(equal))).isEqualTo("[1]");
+        }
+        assertThatThrownBy(() -> runScript(client, addition.formatted(equal))).hasMessageContaining("CONSTRAINT_VIOLATION");
+        assertThat(runScript(client, addition.formatted(unequal) + "g.V().hasLabel('plan').count()")).isEqualTo("[2]");
     }
 
     private static String runScript(Client target, String script) {
