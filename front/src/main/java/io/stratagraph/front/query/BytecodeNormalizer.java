@@ -170,6 +170,7 @@ final class BytecodeNormalizer {
                             StepArguments.checkNotFullTextHint(
                                     step.getOperator().equals("has") ? argument : null);
                         }
+                        ElementOperands.resolveElementIds(step);
                     }
                 }
                 case UNSUPPORTED ->

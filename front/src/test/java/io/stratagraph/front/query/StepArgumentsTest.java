@@ -2,12 +2,14 @@ package io.stratagraph.front.query;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stratagraph.front.plan.build.QueryCompiler;
 import java.util.Map;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StepArgumentsTest {
@@ -62,5 +64,19 @@ class StepArgumentsTest {
             })
     void refusesAFullTextHint(String script) {
         assertThatThrownBy(() -> Query.fromScript(script, Map.of())).hasMessageContaining("g.call('search'");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            hasId(neq(id))                  | the constant T.id
+            has('score',not(within(1,min))) | the constant Operator.min
+            has('account','code',value)     | the constant T.value
+            V(id)                           | the constant T.id
+            hasId(neq([1,3]))               | neq() takes one id or label
+            has(label,eq(['a','b']))        | eq() takes one id or label
+            """)
+    void refusesAnOperandThatNoElementCanHave(String step, String expectedText) {
+        assertThatThrownBy(() -> QueryCompiler.compileQuery(Query.fromScript("g.V()." + step, Map.of()), true))
+                .hasMessageContaining(expectedText);
     }
 }

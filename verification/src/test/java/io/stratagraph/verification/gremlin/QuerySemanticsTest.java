@@ -95,6 +95,8 @@ class QuerySemanticsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             V().is(eq(account)).id()                                          | [a2]
+            V().hasId(account).id()                                           | [a2]
+            V().hasId(neq(account).and(without([account]))).count()           | [3]
             V().is(not(within([account]))).id().order()                       | [a1, a3, a4]
             V().is(eq(1).or(eq(account))).id()                                | [a2]
             V('a2').fold().is(eq([account])).count()                          | [1]
@@ -206,18 +208,27 @@ class QuerySemanticsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"19.99f, 19.99m, 19.99d", "19.99m, 19.99f, 19.989999771118164d", "16777217, 16777216f, 16777216", "16777216f, 16777217, 16777217L"})
+    @CsvSource({
+        "19.99f, 19.99m, 19.99d",
+        "19.99m, 19.99f, 19.989999771118164d",
+        "16777217, 16777216f, 16777216",
+        "16777216f, 16777217, 16777217L"
+    })
     void findsAndRefusesAUniqueNumberThatIsEqualAfterRounding(String stored, String equal, String unequal) {
         String addition = "g.addV('plan').property('price',%s).iterate();";
         runScript(client, CREATE_GRAPH);
-        assertThatThrownBy(() -> runScript(client, addition.formatted(stored) + addition.formatted(equal))).hasMessageContaining("CONSTRAINT_VIOLATION");
+        assertThatThrownBy(() -> runScript(client, addition.formatted(stored) + addition.formatted(equal)))
+                .hasMessageContaining("CONSTRAINT_VIOLATION");
         runScript(client, addition.formatted(stored));
 
         for (String source : SOURCES) {
-            assertThat(runScript(client, source + ".V().has('plan','price',%s).count()".formatted(equal))).isEqualTo("[1]");
+            assertThat(runScript(client, source + ".V().has('plan','price',%s).count()".formatted(equal)))
+                    .isEqualTo("[1]");
         }
-        assertThatThrownBy(() -> runScript(client, addition.formatted(equal))).hasMessageContaining("CONSTRAINT_VIOLATION");
-        assertThat(runScript(client, addition.formatted(unequal) + "g.V().hasLabel('plan').count()")).isEqualTo("[2]");
+        assertThatThrownBy(() -> runScript(client, addition.formatted(equal)))
+                .hasMessageContaining("CONSTRAINT_VIOLATION");
+        assertThat(runScript(client, addition.formatted(unequal) + "g.V().hasLabel('plan').count()"))
+                .isEqualTo("[2]");
     }
 
     private static String runScript(Client target, String script) {
