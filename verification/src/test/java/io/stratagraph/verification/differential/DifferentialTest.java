@@ -4,13 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.client.AdminClient;
 import io.stratagraph.verification.cluster.TestCluster;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.tinkerpop.gremlin.language.grammar.GremlinAntlrToJava;
@@ -18,12 +20,14 @@ import org.apache.tinkerpop.gremlin.language.grammar.GremlinQueryParser;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
 import org.apache.tinkerpop.gremlin.structure.T;
 import org.apache.tinkerpop.gremlin.structure.Transaction;
 import org.apache.tinkerpop.gremlin.structure.VertexProperty.Cardinality;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -42,13 +46,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DifferentialTest {
     private static final int INITIAL_WRITE_COUNT = 100;
     private static final int ROUND_COUNT = 100;
+    private static final int INTERLEAVING_ROUND_COUNT = 30;
+    private static final int CONCURRENT_WRITE_COUNT = 8;
     private static final int READS_PER_TRANSACTION = 9;
     private static final int READS_PER_ROUND = Integer.getInteger("differential.readsPerRound", READS_PER_TRANSACTION);
     private static final int DENSE_WRITE_COUNT = 150;
     private static final int ROUNDS_PER_GRAPH_COMPARISON = 10;
     private static final int MAX_DIFFERENCE_COUNT = 5;
-    private static final int MAX_RESEND_COUNT = 5;
-    private static final Pattern OVERLOAD_ERROR = Pattern.compile("RETRYABLE: .* is overloaded");
+
     private static final String FAILED = "the query failed";
 
     @FunctionalInterface
@@ -105,8 +110,17 @@ class DifferentialTest {
         for (int index = 0; seed % 2 == 0 && index < DENSE_WRITE_COUNT; index++) {
             compareQuery(createTestCase((data, g) -> new WriteGenerator(data).generateInsertion(g)), executor);
         }
-        for (int round = 1; round <= ROUND_COUNT && differences.size() < MAX_DIFFERENCE_COUNT; round++) {
-            runRound(round);
+        for (int round = 1;
+                round <= ROUND_COUNT + INTERLEAVING_ROUND_COUNT && differences.size() < MAX_DIFFERENCE_COUNT;
+                round++) {
+            if (round <= ROUND_COUNT) {
+                runRound(round, DifferentialTest::generateWrite, DifferentialTest::generateRead);
+            } else {
+                runRound(
+                        round,
+                        (data, g) -> new InterleavingGenerator(data).generateWrite(g),
+                        (data, g) -> new OperandGenerator(data).generateRead(g));
+            }
             if (round % ROUNDS_PER_GRAPH_COMPARISON == 0) {
                 for (QueryGenerator scan : List.<QueryGenerator>of((_, g) -> g.V(), (_, g) -> g.V().bothE())) {
                     compareQuery(runOnOracle(scan), executor);
@@ -116,8 +130,8 @@ class DifferentialTest {
         assertThat(differences).isEmpty();
     }
 
-    private void runRound(int round) {
-        TestCase write = createTestCase(DifferentialTest::generateWrite);
+    private void runRound(int round, QueryGenerator writeGenerator, QueryGenerator readGenerator) {
+        TestCase write = createTestCase(writeGenerator);
         // A transaction reports a duplicate id only when it commits.
         boolean writesInTransaction = round % 3 == 0 && !write.expected.results.contains(FAILED);
         if (!writesInTransaction) {
@@ -128,7 +142,7 @@ class DifferentialTest {
         if (writesInTransaction) {
             compareQuery(write, inTransaction);
         }
-        List<TestCase> reads = Stream.generate(() -> createTestCase(DifferentialTest::generateRead))
+        List<TestCase> reads = Stream.generate(() -> createTestCase(readGenerator))
                 .limit(READS_PER_ROUND)
                 .toList();
         reads.stream().limit(READS_PER_TRANSACTION).forEach(read -> compareQuery(read, inTransaction));
@@ -137,6 +151,87 @@ class DifferentialTest {
             compareQuery(read, executor);
             compareQuery(read, fallback);
         });
+    }
+
+    @Test
+    void matchesTinkerGraphBeyondOnePage() {
+        nextQuerySeed = getSeeds().findFirst().orElseThrow();
+        for (int variant : IntStream.range(0, PagedWriteGenerator.VARIANT_COUNT).toArray()) {
+            for (GraphTraversalSource source : List.of(executor, fallback)) {
+                compareQuery(runOnOracle((_, g) -> g.V().drop()), executor);
+                compareQuery(runOnOracle((_, g) -> PagedWriteGenerator.createGraph(g)), executor);
+                compareQuery(createTestCase((data, g) -> PagedWriteGenerator.generateWrite(variant, data, g)), source);
+                compareQuery(runOnOracle((_, g) -> PagedWriteGenerator.summarizeGraph(g)), executor);
+            }
+        }
+        assertThat(differences).isEmpty();
+    }
+
+    /** All copies of a write increment one counter, so the server runs most of them more than once. */
+    @ParameterizedTest
+    @MethodSource("getSeeds")
+    void retriesConflictingWritesWithTheSameMeaning(long seed) {
+        QueryGenerator generator = (data, g) -> new InterleavingGenerator(data).generateContendedWrite(g);
+        for (GraphTraversalSource g : List.of(reference, executor)) {
+            g.V().drop().iterate();
+            g.addV()
+                    .property(T.id, 1L)
+                    .property("name", "second")
+                    .property("age", 1)
+                    .addV()
+                    .property(T.id, 2L)
+                    .property("name", "third")
+                    .property("age", 2)
+                    .iterate();
+        }
+        for (GraphTraversalSource source : List.of(executor, fallback)) {
+            List<Object> expected = new ArrayList<>();
+            List<CompletableFuture<? extends List<?>>> responses = new ArrayList<>();
+            for (int index = 0; index < CONCURRENT_WRITE_COUNT; index++) {
+                responses.add(
+                        generator.apply(new RandomData(seed, false), source).promise(Traversal::toList));
+            }
+            responses.forEach(_ -> expected.addAll(
+                    generator.apply(new RandomData(seed, true), reference).toList()));
+            assertThat(responses.stream().<Object>flatMap(response -> response.join().stream()))
+                    .hasSize(CONCURRENT_WRITE_COUNT)
+                    .containsExactlyInAnyOrderElementsOf(expected);
+        }
+    }
+
+    /** The other tests give the oracle canonical values, so they would miss a lost offset, sign of zero or scale. */
+    @ParameterizedTest
+    @MethodSource("getSeeds")
+    void returnsValuesInTheirWrittenRepresentation(long seed) {
+        CanonicalForm exactForm = new CanonicalForm(true, true);
+        RandomData data = new RandomData(seed, false);
+
+        List<Object> values = Stream.concat(
+                        Stream.of(-0.0f, new BigDecimal("1.50")),
+                        Stream.generate(() -> data.nextValue(data.pickOne("seen", "score", "mixed")))
+                                .limit(60))
+                .toList();
+        for (GraphTraversalSource writer : List.of(executor, fallback)) {
+            for (GraphTraversalSource g : List.of(reference, writer)) {
+                g.V().drop().iterate();
+                values.forEach(value -> g.addV()
+                        .property("mixed", value)
+                        .addE("uses")
+                        .property("seen", value)
+                        .iterate());
+            }
+            for (GraphTraversalSource reader : List.of(executor, fallback)) {
+                for (QueryGenerator read : List.<QueryGenerator>of(
+                        (_, g) -> g.V().valueMap(),
+                        (_, g) -> g.V().order().by("mixed").values("mixed"),
+                        (_, g) -> g.V().local(__.inE("uses").order().by("seen").limit(1))
+                                .values("seen"))) {
+                    assertThat(exactForm.formatResults(read.apply(data, reader).toList()))
+                            .isEqualTo(exactForm.formatResults(
+                                    read.apply(data, reference).toList()));
+                }
+            }
+        }
     }
 
     /** The drivers send the set in {@code eq(set)} as its items, so only a script can express these. */
@@ -218,14 +313,7 @@ class DifferentialTest {
         String query = traversal.asAdmin().getBytecode().toString();
         boolean isInTransaction = !List.of(executor, fallback).contains(source);
         Outcome actual = runQuery(traversal);
-        // A busy host makes storage shed load. Any other error is a difference.
-        for (int resendCount = 0;
-                !isInTransaction
-                        && resendCount < MAX_RESEND_COUNT
-                        && OVERLOAD_ERROR.matcher(actual.errorMessage).find();
-                resendCount++) {
-            actual = runQuery(test.generator.apply(new RandomData(test.querySeed, false), source));
-        }
+
         if (!actual.results.equals(test.expected.results)) {
             differences.add("querySeed=%d inTransaction=%b query=%s%n  actual=%s%n  expected=%s%n"
                     .formatted(test.querySeed, isInTransaction, query, actual, test.expected));

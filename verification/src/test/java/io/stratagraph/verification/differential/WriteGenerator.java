@@ -166,7 +166,7 @@ final class WriteGenerator {
         return traversal.count();
     }
 
-    private static GraphTraversal<?, ?> incrementTotal(GraphTraversal<?, ?> traversal) {
+    static GraphTraversal<?, ?> incrementTotal(GraphTraversal<?, ?> traversal) {
         return traversal.property(
                 "amount_total",
                 __.union(__.values("amount_total"), __.constant(1)).sum());

@@ -18,6 +18,7 @@ import io.stratagraph.front.plan.rewrite.PlanUsage;
 import io.stratagraph.front.plan.value.EvaluationException;
 import io.stratagraph.front.plan.value.Reduction;
 import io.stratagraph.front.plan.value.Values;
+import io.stratagraph.front.query.ElementOperands;
 import io.stratagraph.front.query.Query;
 import io.stratagraph.front.query.Statement;
 import io.stratagraph.model.ElementId;
@@ -58,6 +59,7 @@ public final class QueryCompiler {
      * @param withProperties whether elements in the result carry their properties
      */
     public static Compilation compileQuery(Query query, boolean withProperties) {
+        query.getStatements().forEach(statement -> ElementOperands.checkTraversal(statement.bytecode()));
         if (query.hasRegex()) {
             return new Compilation.Fallback("regex", "a match can take too long for an event loop");
         }
