@@ -11,8 +11,9 @@ import org.apache.tinkerpop.gremlin.util.NumberHelper;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One of Gremlin's arithmetic operators, {@code min} or {@code max}. TinkerPop's implementation reads NaN as 0 beside an
- * integer, rounds an integer that is the extremum beside a float, and cannot compare dates of different Java classes.
+ * One of Gremlin's arithmetic operators, {@code min}, {@code max} or {@code addAll}. TinkerPop's implementation reads NaN as 0 beside an
+ * integer, rounds an integer that is the extremum beside a float, cannot compare dates of different Java classes, and
+ * modifies stored collections.
  */
 public record Reducer(Operator operator) implements BinaryOperator<@Nullable Object> {
     public static final Reducer SUM = new Reducer(Operator.sum);
@@ -49,7 +50,8 @@ public record Reducer(Operator operator) implements BinaryOperator<@Nullable Obj
                 && NumberHelper.eitherAreNaN(left, right)) {
             return NumberHelper.isNaN(left) ? left : right;
         }
-        return checkDigitCount(operator.apply(left, right));
+        return checkDigitCount(
+                operator.apply(operator == Operator.addAll ? OwnedCollections.toOwned(left) : left, right));
     }
 
     /** Repeated multiplication doubles the digits in each iteration of a loop. A digit takes less than 4 bits. */

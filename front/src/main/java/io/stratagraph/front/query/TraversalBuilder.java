@@ -11,9 +11,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.commons.configuration2.Configuration;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import org.apache.tinkerpop.gremlin.process.traversal.Operator;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.Scope;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
@@ -54,6 +56,7 @@ public final class TraversalBuilder {
             for (int index = 0; index < arguments.length; index++) {
                 arguments[index] = buildArgument(instruction.getArguments()[index]);
             }
+            protectStoredCollections(instruction.getOperator(), arguments);
             Invocation invocation = overloads.selectOverload(instruction.getOperator(), arguments);
             if (instruction.getOperator().equals("tail")
                     && invocation.arguments().length > 0
@@ -64,6 +67,18 @@ public final class TraversalBuilder {
             }
         }
         return result;
+    }
+
+    /** A side effect needs no protection, because it starts as a copy of a literal. */
+    private static void protectStoredCollections(String operator, @Nullable Object[] arguments) {
+        boolean isInitialSack = operator.equals("withSack");
+        if (arguments.length > 0 && (isInitialSack || operator.equals("sack") || operator.equals("fold"))) {
+            // As in TinkerPop, all traversers share the initial sack.
+            arguments[0] = isInitialSack ? OwnedCollections.toOwned(arguments[0]) : arguments[0];
+            if (arguments[arguments.length - 1] == Operator.addAll) {
+                arguments[arguments.length - 1] = new Reducer(Operator.addAll);
+            }
+        }
     }
 
     private static void addTailStep(Traversal.Admin<?, ?> traversal, @Nullable Object[] arguments) {

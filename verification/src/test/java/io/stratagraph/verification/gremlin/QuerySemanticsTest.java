@@ -231,6 +231,19 @@ class QuerySemanticsTest {
                 .isEqualTo("[2]");
     }
 
+    @Test
+    void sharesOneLargeValueAmongManyTraversers() {
+        runScript(client, CREATE_GRAPH);
+        runScript(client, "g.V('a1').property('members',1..50000).iterate()");
+        String traversers = "g.inject(1..30000).unfold().aggregate('seen')";
+
+        assertThat(runScript(client, traversers + ".group().by().by(V('a1').values('members')).count(local)"))
+                .isEqualTo("[30000]");
+        assertThatThrownBy(() ->
+                        runScript(client, traversers + ".addV().property('members',V('a1').values('members')).count()"))
+                .hasMessageContaining("maxWriteBytes");
+    }
+
     private static String runScript(Client target, String script) {
         return runScript(target, script, Map.of());
     }

@@ -18,10 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class KeyValues {
     private KeyValues() {}
 
-    /**
-     * Returns {@code value}, or a deep copy if it is a collection or a map. Steps such as {@code sack(addAll)} and
-     * {@code aggregate()} modify those in place, so a traversal shares none with its transaction.
-     */
+    /** Returns {@code value} for a write: a deep copy if it is a collection or a map, which a step such as {@code aggregate()} may modify later. */
     static Object copyValue(Object value) {
         return value instanceof Collection || value instanceof Map
                 ? CanonicalValues.mapScalars(value, UnaryOperator.identity())
@@ -59,7 +56,7 @@ final class KeyValues {
         List<Property<V>> selected = new ArrayList<>(keys.length == 0 ? properties.size() : keys.length);
         properties.forEach((key, value) -> {
             if (keys.length == 0 || Arrays.asList(keys).contains(key)) {
-                selected.add(new StoredProperty<>(owner, key, (V) copyValue(value)));
+                selected.add(new StoredProperty<>(owner, key, (V) value));
             }
         });
         return selected.iterator();

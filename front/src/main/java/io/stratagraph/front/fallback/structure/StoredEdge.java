@@ -118,6 +118,7 @@ public final class StoredEdge implements Edge, TieBreaker.SortableEdge {
         Map<String, Object> properties = KeyValues.withProperty(previous.properties(), key, value);
         record = new EdgeRecord(previous.key(), properties);
         graph.changeEdge(previous.key(), transaction -> transaction.updateEdge(previous, properties));
+        graph.getBridge().flushIfLarge(value);
         return value == null ? Property.empty() : new StoredProperty<>(this, key, value);
     }
 

@@ -233,7 +233,7 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
     }
 
     @Override
-    public Graph graph() {
+    public TransactionGraph graph() {
         return graph;
     }
 
@@ -309,6 +309,8 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
         values = AppendedValues.appendValue(
                 values, new PropertyValue(KeyValues.copyValue(value), propertyId, metaProperties));
         writeValues(key, values);
+        graph.getBridge().flushIfLarge(value);
+        graph.getBridge().flushIfLarge(metaProperties);
         if (setIndexes != null) {
             setIndexes.put(CanonicalValues.canonicalize(value), values.size() - 1);
             Objects.requireNonNull(setIndexesByKey).put(key, setIndexes);

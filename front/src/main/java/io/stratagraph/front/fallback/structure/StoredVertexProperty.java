@@ -41,7 +41,7 @@ final class StoredVertexProperty<V> implements VertexProperty<V> {
     @Override
     @SuppressWarnings("unchecked")
     public V value() {
-        return (V) KeyValues.copyValue(original.value());
+        return (V) original.value();
     }
 
     @Override
@@ -76,7 +76,8 @@ final class StoredVertexProperty<V> implements VertexProperty<V> {
                         current.id(),
                         KeyValues.withProperty(current.metaProperties(), metaKey, metaValue)));
         vertex.writeValues(key, values);
-        return metaValue == null ? Property.empty() : new StoredProperty<>(this, metaKey, metaValue);
+        vertex.graph().getBridge().flushIfLarge(metaValue);
+ return metaValue == null ? Property.empty() : new StoredProperty<>(this, metaKey, metaValue);
     }
 
     @Override

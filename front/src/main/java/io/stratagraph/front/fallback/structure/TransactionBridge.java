@@ -2,6 +2,7 @@ package io.stratagraph.front.fallback.structure;
 
 import io.stratagraph.front.execution.ResultCollector;
 import io.stratagraph.front.plan.QueryPlan;
+import io.stratagraph.front.plan.value.Values;
 import io.stratagraph.front.transaction.GraphReader;
 import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.model.ElementId;
@@ -11,7 +12,9 @@ import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.work.WorkClass;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -29,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TransactionBridge {
     /** Bounds the queue, and the time for which applying it occupies the loop. */
+    private static final int MAX_QUEUED_VALUE_BYTES = 32 << 10;
+
     private static final int MAX_QUEUED_OPERATIONS = 4_096;
 
     private record PropertyWrite(ElementId vertex, String key, List<PropertyValue> values)
@@ -129,6 +134,14 @@ public final class TransactionBridge {
     void enqueue(Consumer<GraphTransaction> operation) {
         queuedOperations.add(operation);
         if (queuedOperations.size() >= MAX_QUEUED_OPERATIONS) {
+            callOnLoop(_ -> CompletableFuture.completedFuture(true));
+        }
+    }
+
+    /** Applies the queued writes if they hold the copy of a large {@code value}, so that the transaction's limit bounds such copies. */
+    void flushIfLarge(@Nullable Object value) {
+        if ((value instanceof Collection || value instanceof Map)
+                && Values.estimateBytes(value) > MAX_QUEUED_VALUE_BYTES) {
             callOnLoop(_ -> CompletableFuture.completedFuture(true));
         }
     }

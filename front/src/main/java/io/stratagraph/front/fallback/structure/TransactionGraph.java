@@ -151,10 +151,11 @@ public final class TransactionGraph implements Graph {
             throw StratagraphException.constraintViolation("Vertex with id already exists: " + id);
         }
         Map<String, List<PropertyValue>> properties = new LinkedHashMap<>();
-        KeyValues.collectProperties(keyValues)
-                .forEach((key, value) -> properties.put(key, List.of(PropertyValue.of(value))));
+        Map<String, Object> values = KeyValues.collectProperties(keyValues);
+        values.forEach((key, value) -> properties.put(key, List.of(PropertyValue.of(value))));
         VertexRecord record = new VertexRecord(id, label, properties);
         changeVertex(properties, transaction -> transaction.addVertex(record, suppliedId.isEmpty()));
+        bridge.flushIfLarge(values);
         return elements.addVertex(record);
     }
 
@@ -169,6 +170,7 @@ public final class TransactionGraph implements Graph {
                 .orElseGet(() -> ElementIds.generateEdgeKey(random, outVertex.getId(), label, inVertex.getId()));
         EdgeRecord record = new EdgeRecord(key, KeyValues.collectProperties(keyValues));
         changeEdge(key, transaction -> transaction.addEdge(record));
+        bridge.flushIfLarge(record.properties());
         StoredEdge edge = elements.addEdge(record);
         edge.setEndpoints(io.stratagraph.model.graph.Direction.OUT, outVertex, inVertex);
         return edge;
