@@ -6,7 +6,7 @@
 - **Cause:** An id is a hash of vertex, key and index. It repeated when `load` appended at the index of a value that had moved, when a request
   replaced a value that it still held, and for vertex `'EUR'` with key `'USD'` and the reverse.
 - **Fix:** A derived id skips those of the earlier values, which also corrects stored data. A value that replaces one which the request may hold gets
-  a generated id. A string id that sorts before the key, by length and then by text, hashes a negative index.
+  a generated id. Properties of different vertices are never equal.
 - **Other options:** A new hash, or one that includes the value, would have changed every id that clients have saved.
-- **Cost:** Derived ids change where a string id sorts before the key. Across requests, a value that replaces another can still have its id.
+- **Cost:** `id()` is still the same for vertex `'EUR'` with key `'USD'` and the reverse. Across requests, a value that replaces another can still have its id.
 - **Test:** `QuerySemanticsTest.givesALoadedValueAnotherIdThanOneThatMoved`, and its cases "Different vertex properties".

@@ -52,19 +52,13 @@ public final class VertexPropertyIds {
     static Object getId(ElementId vertex, String key, long index, PropertyValue value) {
         Object storedId = value.id();
         if (storedId == null) {
-            long offset = precedesKey(vertex, key) ? -1 - index : index;
-            return Slots.hash(computeHashBase(vertex, key) + offset) >>> (Long.SIZE - ID_BITS);
+
+            return Slots.hash(computeHashBase(vertex, key) + index) >>> (Long.SIZE - ID_BITS);
         }
         if (storedId instanceof Long id && id >= 1L << ID_BITS && isWideDerivedId(id, computeHashBase(vertex, key))) {
             return id >>> (WIDE_ID_BITS - ID_BITS);
         }
         return storedId;
-    }
-
-    /** The hash base is symmetric in a string id and a key, and this holds for exactly one of their two arrangements. */
-    private static boolean precedesKey(ElementId vertex, String key) {
-        return vertex.toValue() instanceof String id
-                && (id.length() == key.length() ? id.compareTo(key) < 0 : id.length() < key.length());
     }
 
     private static long computeHashBase(ElementId vertex, String key) {

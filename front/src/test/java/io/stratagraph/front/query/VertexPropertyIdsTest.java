@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.Slots;
 import io.stratagraph.model.graph.PropertyValue;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,15 @@ class VertexPropertyIdsTest {
             assertThat(VertexPropertyIds.getId(vertex, KEY, index, PropertyValue.of(1)))
                     .isEqualTo(wideId >> 10);
             assertThat(getIdOfStored(vertex, wideId)).isEqualTo(wideId < 1L << 53 ? wideId : wideId >> 10);
+        }
+    }
+
+    @Test
+    void derivesTheIdsOfEarlierReleasesForAnyStringId() {
+        for (String id : List.of("a", "k", "account-1")) {
+            ElementId vertex = ElementId.of(id);
+            assertThat(VertexPropertyIds.listIds(vertex, KEY, List.of(PropertyValue.of(1))))
+                    .containsExactly(Slots.hash(vertex.getHash() + Slots.hash(new byte[] {'k'}, 0, 1)) >>> 11);
         }
     }
 

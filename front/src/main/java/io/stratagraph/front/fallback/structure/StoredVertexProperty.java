@@ -77,7 +77,7 @@ final class StoredVertexProperty<V> implements VertexProperty<V> {
                         KeyValues.withProperty(current.metaProperties(), metaKey, metaValue)));
         vertex.writeValues(key, values);
         vertex.graph().getBridge().flushIfLarge(metaValue);
- return metaValue == null ? Property.empty() : new StoredProperty<>(this, metaKey, metaValue);
+        return metaValue == null ? Property.empty() : new StoredProperty<>(this, metaKey, metaValue);
     }
 
     @Override
@@ -114,7 +114,10 @@ final class StoredVertexProperty<V> implements VertexProperty<V> {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return ElementHelper.areEqual(this, other);
+        // A derived id is unique only within its vertex.
+        return other instanceof StoredVertexProperty<?> property
+                ? id.equals(property.id) && vertex.equals(property.vertex)
+                : ElementHelper.areEqual(this, other);
     }
 
     @Override
