@@ -1,5 +1,6 @@
 package io.stratagraph.front.query;
 
+import java.util.Objects;
 import io.stratagraph.front.query.StepOverloads.Invocation;
 import io.stratagraph.model.StratagraphException;
 import java.lang.reflect.InvocationTargetException;
@@ -121,6 +122,7 @@ public final class TraversalBuilder {
         Configuration arguments = strategy.getConfiguration();
         Map<String, @Nullable Object> values = new LinkedHashMap<>();
         arguments.getKeys().forEachRemaining(key -> values.put(key, buildArgument(arguments.getProperty(key))));
+ values.values().removeIf(Objects::isNull);
         Configuration options = AllowedClasses.createConfiguration(values);
         Class<?> type = strategy.getStrategyClass();
         try {
