@@ -38,7 +38,17 @@ public final class TraversalBuilder {
             new StepOverloads(GraphTraversalSource.class, GraphTraversal.class);
     private static final StepOverloads STEPS = new StepOverloads(GraphTraversal.class, GraphTraversal.class);
 
+    /** A source instruction that survives the copies which a strategy makes of its criteria. */
+    private static final String CRITERION_MARKER = "criterion";
+
     private TraversalBuilder() {}
+
+    /** Returns whether {@code traversal} is an option of a strategy, or is nested in one. */
+    public static boolean isInCriterion(Traversal.Admin<?, ?> traversal) {
+        return !traversal.isRoot()
+                && (traversal.getBytecode().getSourceInstructions().stream().anyMatch(source -> source.getOperator().equals(CRITERION_MARKER))
+                        || isInCriterion(traversal.getParent().asStep().getTraversal()));
+    }
 
     /** Throws {@code INVALID_REQUEST} if a step of {@code statement} refuses its arguments or its position. */
     public static Traversal.Admin<?, ?> buildTraversal(GraphTraversalSource source, Statement statement) {
@@ -123,6 +133,11 @@ public final class TraversalBuilder {
         Map<String, @Nullable Object> values = new LinkedHashMap<>();
         arguments.getKeys().forEachRemaining(key -> values.put(key, buildArgument(arguments.getProperty(key))));
  values.values().removeIf(Objects::isNull);
+        for (Object value : values.values()) {
+            if (value instanceof Traversal.Admin<?, ?> criterion) {
+                criterion.getBytecode().addSource(CRITERION_MARKER);
+            }
+        }
         Configuration options = AllowedClasses.createConfiguration(values);
         Class<?> type = strategy.getStrategyClass();
         try {

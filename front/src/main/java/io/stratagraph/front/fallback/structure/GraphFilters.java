@@ -1,5 +1,6 @@
 package io.stratagraph.front.fallback.structure;
 
+import io.stratagraph.front.query.TraversalBuilder;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.TraversalStrategies;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
@@ -22,6 +23,9 @@ final class GraphFilters {
         Traversal.Admin<?, ?> root =
                 TraversalHelper.getRootTraversal(context.getStep().getTraversal());
         TraversalStrategies strategies = root.getStrategies();
+        if (TraversalBuilder.isInCriterion(context.getStep().getTraversal())) {
+            strategies = strategies.clone().removeStrategies(SubgraphStrategy.class);
+        }
         if (strategies.getStrategy(PartitionStrategy.class).isEmpty()
                 && strategies.getStrategy(SubgraphStrategy.class).isEmpty()) {
             return null;
