@@ -110,6 +110,7 @@ final class BytecodeNormalizer {
         } else if (PLAIN_SOURCES.contains(operator)) {
             StepArguments.checkNotFullTextHint(
                     operator.equals("withSideEffect") && arguments.length > 0 ? arguments[0] : null);
+            StepArguments.checkComparedOperand(operator, Arrays.asList(arguments));
             Reducer.replaceLastArgument(arguments);
             target.addSource(operator, arguments);
         } else {
@@ -164,6 +165,7 @@ final class BytecodeNormalizer {
                 case COMPARING -> {
                     if (LegacySteps.isLegacy(step)) {
                         hasLegacyStep = true;
+                        StepArguments.checkValueFilter((Bytecode) step.getArguments()[1]);
                     } else {
                         for (Object argument : step.getArguments()) {
                             StepArguments.checkComparedOperand(step.getOperator(), argument);

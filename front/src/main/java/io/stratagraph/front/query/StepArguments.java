@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Refuses the arguments that TinkerPop would misread. */
 final class StepArguments {
+    private static final Set<String> VALUE_SOURCES = Set.of("select", "constant", "sack", "V", "E");
+    private static final Set<String> ACCESSORS = Set.of("by", "id", "label", "values", "unfold");
     private static final String FULL_TEXT_HINT = "Neptune#fts";
 
     private StepArguments() {}
@@ -58,6 +60,19 @@ final class StepArguments {
         if (containsTraversal(operand)) {
             throw StratagraphException.invalidRequest(
                     name + "() takes values and runs no traversal; compare results with where()");
+        }
+    }
+
+    /** Refuses {@code has(key, traversal)} if the traversal only fetches another value. It is a filter, which every value would pass. */
+    static void checkValueFilter(Bytecode filter) {
+        List<String> names = filter.getStepInstructions().stream()
+                .map(Bytecode.Instruction::getOperator)
+                .toList();
+        if (!names.isEmpty()
+                && VALUE_SOURCES.contains(names.getFirst())
+                && names.stream().allMatch(name -> VALUE_SOURCES.contains(name) || ACCESSORS.contains(name))) {
+            throw StratagraphException.invalidRequest(
+                    "has() tests whether its traversal has a result, and runs no traversal to compare with; compare results with where()");
         }
     }
 

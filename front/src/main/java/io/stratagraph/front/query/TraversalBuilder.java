@@ -1,6 +1,5 @@
 package io.stratagraph.front.query;
 
-import java.util.Objects;
 import io.stratagraph.front.query.StepOverloads.Invocation;
 import io.stratagraph.model.StratagraphException;
 import java.lang.reflect.InvocationTargetException;
@@ -46,7 +45,8 @@ public final class TraversalBuilder {
     /** Returns whether {@code traversal} is an option of a strategy, or is nested in one. */
     public static boolean isInCriterion(Traversal.Admin<?, ?> traversal) {
         return !traversal.isRoot()
-                && (traversal.getBytecode().getSourceInstructions().stream().anyMatch(source -> source.getOperator().equals(CRITERION_MARKER))
+                && (traversal.getBytecode().getSourceInstructions().stream()
+                                .anyMatch(source -> source.getOperator().equals(CRITERION_MARKER))
                         || isInCriterion(traversal.getParent().asStep().getTraversal()));
     }
 
@@ -132,7 +132,7 @@ public final class TraversalBuilder {
         Configuration arguments = strategy.getConfiguration();
         Map<String, @Nullable Object> values = new LinkedHashMap<>();
         arguments.getKeys().forEachRemaining(key -> values.put(key, buildArgument(arguments.getProperty(key))));
- values.values().removeIf(Objects::isNull);
+        values.values().removeIf(Objects::isNull);
         for (Object value : values.values()) {
             if (value instanceof Traversal.Admin<?, ?> criterion) {
                 criterion.getBytecode().addSource(CRITERION_MARKER);

@@ -17,6 +17,8 @@ class StepArgumentsTest {
     @ValueSource(
             strings = {
                 "is(select('x'))",
+                "has('score',select('x').values('score'))",
+                "has(id,constant(1))",
                 "has('account','score',select('x'))",
                 "has('tags',[select('x')])",
                 "hasId(select('x'))",
@@ -78,5 +80,12 @@ class StepArgumentsTest {
     void refusesAnOperandThatNoElementCanHave(String step, String expectedText) {
         assertThatThrownBy(() -> QueryCompiler.compileQuery(Query.fromScript("g.V()." + step, Map.of()), true))
                 .hasMessageContaining(expectedText);
+    }
+
+    @Test
+    void refusesATraversalInASideEffect() {
+        assertThatThrownBy(() -> Query.fromScript(
+                        "g.withSideEffect('kept',[__.V(1)]).V().where(without('kept')).drop()", Map.of()))
+                .hasMessageContaining("runs no traversal");
     }
 }
