@@ -102,6 +102,8 @@ public final class RequestDispatcher {
         // The .NET driver closes no session.
         boolean precedesClose = (isCommit || message.isOperation(GraphOp.TX_ROLLBACK))
                 && responder.getDriver().language() != DriverProfile.Language.DOTNET;
+        // Set before the results are sent, and again afterwards to restart its timeout.
+        connection.setAwaitsSessionClose(precedesClose);
         Consumer<@Nullable ClientError> listener = error -> loop.execute(() -> {
             connection.setAwaitsSessionClose(precedesClose);
             connection.getCommitGuard().recordResponse(key, isCommit ? error : null);

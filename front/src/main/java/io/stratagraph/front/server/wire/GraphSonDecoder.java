@@ -55,19 +55,23 @@ final class GraphSonDecoder {
         }
     }
 
-    /** Finds the members of the header by their paths, and creates no other value. */
+    /** Finds the members of the header by their names, and creates no other value. */
     static RequestHeader decodeHeader(ByteBuf prefix) {
         UUID id = null;
         String operation = "";
         String saslResponse = null;
         try (JsonParser parser = createParser(prefix)) {
             boolean followsSaslKey = false;
+            String member = "";
             while (parser.nextToken() != null) {
                 String text = parser.getText();
-                if (parser.hasToken(JsonToken.VALUE_STRING)) {
-                    switch (parser.getParsingContext().pathAsPointer().toString()) {
-                        case "/requestId", "/requestId/@value" -> id = UUID.fromString(text);
-                        case "/op" -> operation = text;
+                if (parser.hasToken(JsonToken.FIELD_NAME)
+                        && parser.getParsingContext().getNestingDepth() == 1) {
+                    member = text;
+                } else if (parser.hasToken(JsonToken.VALUE_STRING) && !TYPE_MEMBER.equals(parser.currentName())) {
+                    switch (member) {
+                        case "requestId" -> id = UUID.fromString(text);
+                        case "op" -> operation = text;
                         default -> saslResponse = followsSaslKey ? text : saslResponse;
                     }
                 }

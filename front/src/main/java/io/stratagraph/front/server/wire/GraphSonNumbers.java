@@ -8,7 +8,7 @@ import java.util.function.ToDoubleFunction;
 
 /** Parses the numbers of a JSON request, and refuses those that their type cannot represent. */
 final class GraphSonNumbers {
-    /** That of the largest double. It keeps the size of an integer proportional to that of its text. */
+    /** That of the largest double. It keeps the cost of an integer proportional to the length of its text. */
     private static final int MAX_INTEGER_EXPONENT = 308;
 
     private GraphSonNumbers() {}
@@ -26,9 +26,10 @@ final class GraphSonNumbers {
 
     static BigInteger parseInteger(String text) {
         BigDecimal decimal = parseDecimal(text);
-        if (decimal.scale() < -MAX_INTEGER_EXPONENT) {
-            throw new IllegalArgumentException("the exponent of the integer %s is above %d; write all its digits"
-                    .formatted(text, MAX_INTEGER_EXPONENT));
+        if (Math.abs(decimal.scale()) > MAX_INTEGER_EXPONENT) {
+            throw new IllegalArgumentException(
+                    "the exponent of the integer %s has a magnitude above %d; write all its digits"
+                            .formatted(text, MAX_INTEGER_EXPONENT));
         }
         BigInteger integer = decimal.toBigInteger();
         if (decimal.scale() > 0 && new BigDecimal(integer).compareTo(decimal) != 0) {

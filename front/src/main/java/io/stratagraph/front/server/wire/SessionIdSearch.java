@@ -26,7 +26,7 @@ public final class SessionIdSearch {
     public static Set<String> findSessionIds(ByteBuf message) {
         SequencedSet<String> ids = new LinkedHashSet<>();
         ByteBuf bytes = message.slice();
-        Matcher matcher = SESSION_ARGUMENT.matcher(bytes.toString(StandardCharsets.ISO_8859_1));
+        Matcher matcher = SESSION_ARGUMENT.matcher(new ByteCharacters(bytes));
         while (matcher.find()) {
             boolean isText = matcher.start("text") >= 0;
             int start = isText ? matcher.start("text") : matcher.end();
@@ -38,5 +38,28 @@ public final class SessionIdSearch {
             ids.add(bytes.toString(start, Math.min(end, bytes.capacity()) - start, StandardCharsets.UTF_8));
         }
         return ids;
+    }
+
+    /** One character per byte. The message may exceed the size limit, so it is not copied. */
+    private record ByteCharacters(ByteBuf bytes) implements CharSequence {
+        @Override
+        public int length() {
+            return bytes.capacity();
+        }
+
+        @Override
+        public char charAt(int index) {
+            return (char) bytes.getUnsignedByte(index);
+        }
+
+        @Override
+        public CharSequence subSequence(int start, int end) {
+            return new ByteCharacters(bytes.slice(start, end - start));
+        }
+
+        @Override
+        public String toString() {
+            return bytes.toString(StandardCharsets.ISO_8859_1);
+        }
     }
 }
