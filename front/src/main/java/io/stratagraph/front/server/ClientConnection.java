@@ -13,7 +13,7 @@ import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.work.RequestContext;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -68,7 +68,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     /** The session requests in progress and the open transactions. Sessions run on any lane. */
     private final AtomicInteger sessionUseCount = new AtomicInteger();
 
-    private final Set<Runnable> sessionListeners = ConcurrentHashMap.newKeySet();
+    private final Map<Runnable, String> userNamesBySessionListener = new ConcurrentHashMap<>();
     private final Runnable flushTask = this::flush;
     private boolean flushScheduled;
     private long lastFlushNanos;
@@ -91,7 +91,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         this.lastReadNanos = lane.loop().getNanos();
         this.sessionCloseDeadlineNanos = lastReadNanos;
         this.lastFlushNanos = lastReadNanos - MIN_FLUSH_INTERVAL_NANOS;
-        channel.closeFuture().addListener(_ -> abortTransactions());
+        channel.closeFuture()
+                .addListener(_ -> userNamesBySessionListener.keySet().forEach(Runnable::run));
     }
 
     /** Returns a positive random number. */
@@ -153,22 +154,26 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     /** Like {@link #keepOpen}, and runs {@code listener} on {@code loop} when the connection closes or {@linkplain #abortTransactions aborts its transactions}. */
-    Cancellable addCloseListener(EventLoop loop, Runnable listener) {
+    Cancellable addCloseListener(EventLoop loop, String userName, Runnable listener) {
         Runnable forwarder = () -> loop.execute(listener);
-        sessionListeners.add(forwarder);
+        userNamesBySessionListener.put(forwarder, userName);
         if (!isOpen()) {
             forwarder.run();
         }
         Cancellable use = keepOpen();
         return () -> {
-            sessionListeners.remove(forwarder);
+            userNamesBySessionListener.remove(forwarder);
             use.cancel();
         };
     }
 
-    /** Ends every open transaction that has used this connection. */
-    void abortTransactions() {
-        sessionListeners.forEach(Runnable::run);
+    /** Ends every open transaction of {@code userName} that has used this connection. */
+    void abortTransactions(String userName) {
+        userNamesBySessionListener.forEach((listener, owner) -> {
+            if (owner.equals(userName)) {
+                listener.run();
+            }
+        });
     }
 
     void write(Object message) {

@@ -131,8 +131,10 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
             boolean gremlinPath = path.equals("/gremlin") || path.equals("/");
             PlanTextFormat planFormat = PLAN_FORMATS_BY_PATH.get(path);
             if (refusal != null) {
-                // The body is discarded, so the request may have belonged to any of them.
-                connection.abortTransactions();
+                if (login != null) {
+                    // The discarded part of the body may have named the session of any of them.
+                    connection.abortTransactions(login.userName());
+                }
                 sendFailure(refusal);
             } else if (gremlinPath && HttpRequestReader.isUpgrade(request)) {
                 SaslGate gate =

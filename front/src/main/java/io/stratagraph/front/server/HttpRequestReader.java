@@ -45,6 +45,8 @@ final class HttpRequestReader extends ChannelInboundHandlerAdapter {
     /** A driver reads an error only with its request id, so the refusal of its message waits for the body's start. */
     private static final long REQUEST_ID_TIMEOUT_SECONDS = 1;
 
+    private static final int SUFFIX_BYTES = 4 << 10;
+
     private static final ClientError MALFORMED =
             ClientError.invalidHttpRequest(HttpResponseStatus.BAD_REQUEST, "malformed HTTP request");
     private static final ClientError TOO_LARGE = ClientError.invalidHttpRequest(
@@ -130,6 +132,8 @@ final class HttpRequestReader extends ChannelInboundHandlerAdapter {
         private @Nullable Login login;
         private @Nullable ClientError refusal;
         private boolean isEmitted;
+        private boolean hasNewContent;
+        private @Nullable Future<?> timeout;
 
         PartialRequest(ChannelHandlerContext context, HttpRequest head) {
             this.context = context;
@@ -195,13 +199,27 @@ final class HttpRequestReader extends ChannelInboundHandlerAdapter {
             refusal = error;
             if (HttpUtil.is100ContinueExpected(head)) {
                 finishLastRequest();
-            } else if (findMessageFormat(head) == null) {
+            } else if (login == null && findMessageFormat(head) == null) {
                 emitRequest();
             } else {
-                Future<?> timeout =
-                        context.executor().schedule(this::emitRequest, REQUEST_ID_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-                bodyEnd.thenRun(() -> timeout.cancel(false));
+                scheduleTimeout();
             }
+        }
+
+        /** After a login, the refusal waits as long as the body keeps arriving, since its end may name a session. */
+        private void scheduleTimeout() {
+            hasNewContent = false;
+            timeout = context.executor()
+                    .schedule(
+                            () -> {
+                                if (login != null && hasNewContent) {
+                                    scheduleTimeout();
+                                } else {
+                                    emitRequest();
+                                }
+                            },
+                            REQUEST_ID_TIMEOUT_SECONDS,
+                            TimeUnit.SECONDS);
         }
 
         private void appendContent(ByteBuf content) {
@@ -212,17 +230,36 @@ final class HttpRequestReader extends ChannelInboundHandlerAdapter {
                 body.writeBytes(content);
                 bodyAccount.setByteCount(body.capacity());
             } else if (!isEmitted) {
+                hasNewContent = true;
                 body.writeBytes(
-                        content, Math.min(content.readableBytes(), RequestHeader.PREFIX_BYTES - body.readableBytes()));
-                if (body.readableBytes() == RequestHeader.PREFIX_BYTES) {
+                        content,
+                        Math.clamp(
+                                (long) RequestHeader.PREFIX_BYTES - body.readableBytes(), 0, content.readableBytes()));
+                if (login != null) {
+                    appendToSuffix(content);
+                } else if (body.readableBytes() == RequestHeader.PREFIX_BYTES) {
                     emitRequest();
                 }
             }
         }
 
+        /** Keeps the last {@link #SUFFIX_BYTES} that follow the prefix of a refused body. */
+        private void appendToSuffix(ByteBuf content) {
+            body.writeBytes(content.skipBytes(Math.max(0, content.readableBytes() - SUFFIX_BYTES)));
+            trimBody();
+        }
+
+        private void trimBody() {
+            int keptBytes = RequestHeader.PREFIX_BYTES + SUFFIX_BYTES;
+            if (body.readableBytes() > keptBytes) {
+                body.setBytes(RequestHeader.PREFIX_BYTES, body, body.writerIndex() - SUFFIX_BYTES, SUFFIX_BYTES)
+                        .capacity(keptBytes);
+            }
+        }
+
         private void discardBody(ClientError error) {
             refusal = error;
-            body.capacity(RequestHeader.PREFIX_BYTES);
+            trimBody();
             bodyAccount.setByteCount(0);
         }
 
@@ -235,6 +272,9 @@ final class HttpRequestReader extends ChannelInboundHandlerAdapter {
         private void finishRequest() {
             current = null;
             bodyAccount.setByteCount(0);
+            if (timeout != null) {
+                timeout.cancel(false);
+            }
             bodyEnd.complete(null);
             emitRequest();
         }
@@ -249,7 +289,7 @@ final class HttpRequestReader extends ChannelInboundHandlerAdapter {
                         body,
                         head.headers(),
                         EmptyHttpHeaders.INSTANCE);
-                context.fireChannelRead(new ReceivedRequest(message, refusal == null ? login : null, refusal, bodyEnd));
+                context.fireChannelRead(new ReceivedRequest(message, login, refusal, bodyEnd));
             }
         }
     }

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An HTTP request whose headers have been checked.
  *
- * @param message with a {@code refusal}, holds at most the start of the body; needs no release
- * @param login null with a {@code refusal}, and for a WebSocket handshake that leaves authentication to SASL
+ * @param message with a {@code refusal}, holds at most the start of the body and, after a login, its end; needs no release
+ * @param login null unless the credentials were accepted, also for a WebSocket handshake that leaves authentication to SASL
  * @param bodyEnd completes when the client sends no more of the body. Closing earlier could lose the response.
  */
 record ReceivedRequest(

@@ -5,6 +5,7 @@ import io.stratagraph.front.plan.build.QueryCompiler;
 import io.stratagraph.front.plan.cache.PlanCache;
 import io.stratagraph.front.plan.cache.PreparedScript;
 import io.stratagraph.front.query.Query;
+import io.stratagraph.front.server.wire.SessionIdSearch;
 import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
@@ -83,9 +84,7 @@ final class RequestCompiler {
             case Bytecode bytecode ->
                 !isManaged && !bytecode.getStepInstructions().isEmpty();
             case String script ->
-                query != null
-                        ? query.beginsTransaction()
-                        : script.stripLeading().startsWith("g.tx().begin()");
+                query != null ? query.beginsTransaction() : SessionIdSearch.mayBeginTransaction(script);
             case null, default -> false;
         };
     }

@@ -27,6 +27,7 @@ import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.runtime.work.WorkClass;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -140,11 +141,13 @@ public final class RequestDispatcher {
         boolean isBytecode =
                 format != null && format.decodeHeader(message).operation().equals(Tokens.OPS_BYTECODE);
         List<CompletableFuture<Void>> updates = new ArrayList<>();
-        for (String sessionId : SessionIdSearch.findSessionIds(message)) {
+        Set<String> sessionIds = SessionIdSearch.findSessionIds(message);
+        boolean opensTransaction = !sessionIds.isEmpty() && SessionIdSearch.mayOpenTransaction(message, isBytecode);
+        for (String sessionId : sessionIds) {
             SessionKey key = new SessionKey(login.userName(), sessionId);
             RequestDispatcher owner = connection.getSessionLane(key).dispatcher();
             updates.add(Futures.callAcrossLoops(
-                    loop, owner.loop, () -> owner.sessions.recordRefusal(key, error.code(), isBytecode)));
+                    loop, owner.loop, () -> owner.sessions.recordRefusal(key, error.code(), opensTransaction)));
         }
         Cancellable use = connection.keepOpen();
         CompletableFuture.allOf(updates.toArray(CompletableFuture<?>[]::new)).thenRun(() -> {

@@ -119,7 +119,10 @@ final class Session {
         ClientConnection connection = submitted.connection();
         boolean isNewConnection = !closeListeners.containsKey(connection);
         if (isNewConnection) {
-            closeListeners.put(connection, connection.addCloseListener(loop, () -> handleConnectionClose(connection)));
+            closeListeners.put(
+                    connection,
+                    connection.addCloseListener(
+                            loop, submitted.login().userName(), () -> handleConnectionClose(connection)));
         }
         pendingRequests.add(request.context());
         CompletableFuture<Void> errorBarrier = new CompletableFuture<>();

@@ -373,4 +373,21 @@ class AccessTest {
                 .isEqualTo(403);
         assertThat(https.postScript("g.V().label()", reader).body()).doesNotContain("explained");
     }
+
+    @Test
+    void keepsATransactionWhoseConnectionAlsoCarriesAWrongPassword() throws Exception {
+        HttpProbe proxy = createProbe(trustingContext);
+        String[] writer = createAuthorizationHeader("write", PASSWORD);
+        String body = "{\"gremlin\": \"%s\", \"session\": \"proxied\"}";
+
+        assertThat(proxy.post("/gremlin", body.formatted("g.tx().begin(); g.addV()"), writer)
+                        .statusCode())
+                .isEqualTo(200);
+        assertThat(proxy.get("/status", createAuthorizationHeader("write", "wrong-password"))
+                        .statusCode())
+                .isEqualTo(401);
+        assertThat(proxy.post("/gremlin", body.formatted("g.tx().commit()"), writer)
+                        .statusCode())
+                .isEqualTo(200);
+    }
 }

@@ -676,6 +676,7 @@ class TransactionSessionTest {
                 g.V().has("name", P.without(List.of(Map.of()))),
                 g.V().not(__.hasId(P.eq(longMap))),
                 g.addV().property("at", longMap),
+                g.addV().property(Map.of("side", Map.of("typeName", "Direction", "elementName", "IN"))),
                 g.mergeV(Map.of("at", longMap)))) {
             assertThat(probe.submit(
                             UUID.randomUUID().toString(), refused.asAdmin().getBytecode()))
@@ -703,5 +704,39 @@ class TransactionSessionTest {
         }
 
         assertThat(observer.V().values(sessionId).toList()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\"g.tx()\\n.begin(); g.addV()\", \"bindings\": {\"x\": NaN}",
+                "\"// transfer\\ng.tx().begin(); g.addV())\""
+            })
+    void commitsNoScriptByItselfAfterARefusedBegin(String members) throws Exception {
+        String body = "{\"gremlin\": %s, \"session\": \"%s\"}".formatted(members, sessionId);
+
+        assertThat(HttpProbe.of(cluster.getEndpoint(0)).post("/gremlin", body).statusCode())
+                .isEqualTo(400);
+        assertThat(openProbe(1, DOTNET).submit(sessionId, "g.addV()")).contains("the transaction has ended");
+    }
+
+    @Test
+    void commitsNothingAfterABodyWasDiscardedOnAnotherConnection() throws Exception {
+        WebSocketProbe probe = openProbe(0, DOTNET);
+        assertThat(probe.submit(sessionId, createWrite(1))).isEqualTo(OK);
+        String body = "{\"gremlin\": \"" + " ".repeat(64 << 20) + "\", \"session\": \"" + sessionId + "\"}";
+
+        assertThat(HttpProbe.of(cluster.getEndpoint(0)).post("/gremlin", body).statusCode())
+                .isEqualTo(413);
+        assertThat(probe.submit(sessionId, COMMIT)).contains("the transaction has ended");
+    }
+
+    @Test
+    void continuesAManagedSessionAfterUndecodableBytecode() {
+        GraphTraversalSource managed = traversal()
+                .with(DriverRemoteConnection.using(cluster.openDriver(0).<Client>connect(sessionId, true)));
+
+        assertRefused(498, () -> managed.inject(Runtime.class).toList());
+        assertThat(managed.inject(1).toList()).containsExactly(1);
     }
 }

@@ -139,7 +139,8 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
         return type.cast(value);
     }
 
-    private @Nullable Object readQualifiedValue() throws IOException {
+    @Nullable
+    Object readQualifiedValue() throws IOException {
         int code = input.readByte();
         DataType type = TYPES_BY_CODE[code];
         if (type == null || type == DataType.CUSTOM) {

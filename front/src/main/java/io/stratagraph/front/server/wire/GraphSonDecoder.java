@@ -2,6 +2,7 @@ package io.stratagraph.front.server.wire;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
+import io.netty.buffer.Unpooled;
 import io.stratagraph.front.query.QueryLimits;
 import java.io.IOException;
 import java.io.InputStream;
@@ -52,6 +53,15 @@ final class GraphSonDecoder {
                 throw new IOException("the JSON object is followed by further input");
             }
             return members;
+        }
+    }
+
+    /** Ignores what follows the first value of {@code input}. */
+    static @Nullable Object decodeFirstValue(ByteBuf input) throws IOException {
+        // Outside an array, the parser would require white space after a number.
+        try (JsonParser parser = createParser(Unpooled.buffer().writeByte('[').writeBytes(input.slice()))) {
+            parser.nextToken();
+            return parser.nextToken() == null ? null : new GraphSonDecoder(parser).readValue();
         }
     }
 

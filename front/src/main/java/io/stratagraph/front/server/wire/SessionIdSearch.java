@@ -1,10 +1,13 @@
 package io.stratagraph.front.server.wire;
 
 import io.netty.buffer.ByteBuf;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.List;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -15,29 +18,57 @@ import java.util.regex.Pattern;
 public final class SessionIdSearch {
     private static final int MAX_MATCH_COUNT = 16;
 
-    /** In GraphBinary, a string's type code and length follow the name. In JSON, the name is a member or a map's item. */
-    private static final Pattern SESSION_ARGUMENT = Pattern.compile(
-            "session(?:\\x03\\x00{3}(?<length>\\x00.|\\x01\\x00)"
-                    + "|\"\\s*+[:,]\\s*+(?:\\{[^}]{0,40}\"@value\"\\s*+:\\s*+)?\"(?<text>[^\"]{1,256})\")",
-            Pattern.DOTALL);
+    /** An id of the greatest length, with every character escaped. */
+    private static final int MAX_ID_BYTES = 2 << 10;
+
+    /** In GraphBinary, the type code of an integer, a string or a UUID follows the name. In JSON, it is a member or a map's item. */
+    private static final Pattern SESSION_ARGUMENT =
+            Pattern.compile("session(?:(?=[\\x01-\\x03\\x0c]\\x00)|(?<json>\"\\s*+[:,]))");
+
+    private static final Pattern MANAGED_ARGUMENT =
+            Pattern.compile("manageTransaction(?:\\x27\\x00\\x01|\"\\s*+[:,]\\s*+true)");
+
+    /** Each space stands for white space, which JSON may have escaped. */
+    private static final Pattern BEGIN_CALL = Pattern.compile("tx \\( \\) \\. begin".replace(" ", "[\\s\\\\nrt]*+"));
 
     private SessionIdSearch() {}
 
     public static Set<String> findSessionIds(ByteBuf message) {
-        SequencedSet<String> ids = new LinkedHashSet<>();
         ByteBuf bytes = message.slice();
-        Matcher matcher = SESSION_ARGUMENT.matcher(new ByteCharacters(bytes));
-        while (matcher.find()) {
-            boolean isText = matcher.start("text") >= 0;
-            int start = isText ? matcher.start("text") : matcher.end();
-            int end = isText ? matcher.end("text") : start + bytes.getUnsignedShort(matcher.start("length"));
+        List<MatchResult> matches = new ArrayList<>();
+        for (Matcher matcher = SESSION_ARGUMENT.matcher(new ByteCharacters(bytes)); matcher.find(); ) {
             // The argument precedes or follows the query, so the first and the last match are kept.
-            if (ids.size() == MAX_MATCH_COUNT) {
-                ids.removeLast();
+            if (matches.size() == MAX_MATCH_COUNT) {
+                matches.removeLast();
             }
-            ids.add(bytes.toString(start, Math.min(end, bytes.capacity()) - start, StandardCharsets.UTF_8));
+            matches.add(matcher.toMatchResult());
+        }
+        Set<String> ids = new LinkedHashSet<>();
+        for (MatchResult match : matches) {
+            ByteBuf value = bytes.slice(match.end(), Math.min(MAX_ID_BYTES, bytes.capacity() - match.end()));
+            try {
+                Object id = match.start("json") >= 0
+                        ? GraphSonDecoder.decodeFirstValue(value)
+                        : new GraphBinaryDecoder(value, GraphBinaryDecoder.HEADER_TYPES).readQualifiedValue();
+                if (id != null) {
+                    ids.add(id.toString());
+                }
+            } catch (IOException | RuntimeException _) {
+                // These bytes are no session argument.
+            }
         }
         return ids;
+    }
+
+    /** Returns whether {@code message}, which has bytecode or else a script, would probably have begun a transaction. */
+    public static boolean mayOpenTransaction(ByteBuf message, boolean isBytecode) {
+        CharSequence characters = new ByteCharacters(message.slice());
+        return isBytecode ? !MANAGED_ARGUMENT.matcher(characters).find() : mayBeginTransaction(characters);
+    }
+
+    /** Returns whether {@code script}, which need not be valid, calls {@code g.tx().begin()}. */
+    public static boolean mayBeginTransaction(CharSequence script) {
+        return BEGIN_CALL.matcher(script).find();
     }
 
     /** One character per byte. The message may exceed the size limit, so it is not copied. */

@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import org.apache.tinkerpop.gremlin.util.MessageSerializer;
 import org.apache.tinkerpop.gremlin.util.message.RequestMessage;
 import org.apache.tinkerpop.gremlin.util.ser.Serializers;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,12 +32,21 @@ class SessionIdSearchTest {
         }
     }
 
+    @Test
+    void decodesAnEscapedOrNumericId() {
+        assertThat(SessionIdSearch.findSessionIds(Unpooled.copiedBuffer(
+                        "\"session\":\"zo\\u00eb\\/1\", \"session\": 42}", StandardCharsets.UTF_8)))
+                .containsExactly("zoë/1", "42");
+    }
+
     @ParameterizedTest
     @ValueSource(
-            strings = {"{\"gremlin\": ], \"session\" : \"id\"", "{\"session\":{\"@type\":\"g:UUID\",\"@value\":\"id\"}"
+            strings = {
+                "{\"gremlin\": ], \"session\" : \"12345678-1234-1234-1234-123456789abc\"",
+                "{\"session\":{\"@type\":\"g:UUID\",\"@value\":\"12345678-1234-1234-1234-123456789abc\"}"
             })
     void findsTheIdInInvalidJson(String body) {
         assertThat(SessionIdSearch.findSessionIds(Unpooled.copiedBuffer(body, StandardCharsets.UTF_8)))
-                .containsExactly("id");
+                .containsExactly("12345678-1234-1234-1234-123456789abc");
     }
 }
