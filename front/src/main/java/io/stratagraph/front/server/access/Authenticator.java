@@ -14,6 +14,7 @@ import java.util.HexFormat;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -52,6 +53,9 @@ public final class Authenticator implements AutoCloseable {
     private final ScheduledExecutorService reloader = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("user-file").daemon().factory());
 
+    /** By cache key. These outlive a reload and any number of wrong passwords, so their clients never wait for the hashing thread. */
+    private final Map<String, Login> acceptedLogins = new ConcurrentHashMap<>();
+
     private volatile Users users;
 
     public Authenticator(Path file) throws IOException {
@@ -67,9 +71,20 @@ public final class Authenticator implements AutoCloseable {
         if (credentials == null) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
+        String cacheKey = computeCacheKey(credentials);
+        Login accepted = acceptedLogins.get(cacheKey);
+        if (accepted != null && accepted.isValid()) {
+            return CompletableFuture.completedFuture(Optional.of(accepted));
+        }
         Users current = users;
         try {
-            return current.verdicts().get(computeCacheKey(credentials), _ -> startVerification(current, credentials));
+            return current.verdicts()
+                    .get(
+                            cacheKey,
+                            _ -> startVerification(current, credentials).thenApply(verdict -> {
+                                verdict.ifPresent(login -> acceptedLogins.put(cacheKey, login));
+                                return verdict;
+                            }));
         } catch (StratagraphException overload) {
             return CompletableFuture.failedFuture(overload);
         }
@@ -114,6 +129,7 @@ public final class Authenticator implements AutoCloseable {
             Map<String, User> byName = UserFile.read(file);
             if (!byName.equals(users.byName())) {
                 users = new Users(byName);
+                acceptedLogins.values().removeIf(login -> !login.isValid());
                 LOG.info("Reloaded {} users from {}", users.byName().size(), file);
             }
         } catch (IOException e) {

@@ -11,6 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -87,6 +88,23 @@ class AuthenticatorTest {
             assertThat(authenticator.authenticate(ANN).join()).isEmpty();
         } finally {
             released.complete(true);
+        }
+    }
+
+    @Test
+    void acceptsAKnownPasswordAtOnceAfterAReloadAndDuringGuessing(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("users");
+        UserFile.User ann = new UserFile.User("ann", Role.WRITE, PasswordHash.create(ANN.password()));
+        UserFile.write(file, List.of(ann));
+        try (Authenticator authenticator = new Authenticator(file)) {
+            Optional<Login> login = authenticator.authenticate(ANN).join();
+            UserFile.write(file, List.of(ann, new UserFile.User("bob", Role.READ, ann.passwordHash())));
+            authenticator.reloadIfChanged();
+            for (int guess = 0; guess < 100; guess++) {
+                var _ = authenticator.authenticate(new Credentials("ann", "guess-" + guess));
+            }
+
+            assertThat(authenticator.authenticate(ANN)).isCompletedWithValue(login);
         }
     }
 }
