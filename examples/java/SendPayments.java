@@ -1,6 +1,7 @@
 import static org.apache.tinkerpop.gremlin.process.traversal.AnonymousTraversalSource.traversal;
 import static org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__.V;
 
+import java.util.Date;
 import org.apache.tinkerpop.gremlin.driver.Cluster;
 import org.apache.tinkerpop.gremlin.driver.remote.DriverRemoteConnection;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
@@ -14,7 +15,7 @@ public class SendPayments {
         try {
             GraphTraversalSource g = traversal().withRemote(DriverRemoteConnection.using(cluster, "g"));
             for (int number = 0; number < Integer.parseInt(arguments[4]); number++) {
-                sendPayment(g, arguments[2], arguments[3], arguments[2] + "-payment-" + number);
+                sendPayment(g, parseId(arguments[2]), parseId(arguments[3]), arguments[2] + "-payment-" + number);
                 System.out.println("paid " + number);
             }
         } finally {
@@ -22,13 +23,18 @@ public class SendPayments {
         }
     }
 
-    static void sendPayment(GraphTraversalSource g, String buyer, String seller, String paymentId) throws InterruptedException {
+    static Object parseId(String text) {
+        return text.matches("\\d+") ? Long.valueOf(text) : text;
+    }
+
+    /** Throws if an account does not exist. A traversal that starts with V(buyer) would then succeed without writing. */
+    static void sendPayment(GraphTraversalSource g, Object buyer, Object seller, String paymentId) throws InterruptedException {
         // A resend must have the same values as the first attempt.
-        long createdAt = System.currentTimeMillis();
+        Date createdAt = new Date();
         for (int attempt = 1; ; attempt++) {
             try {
                 g.with("idempotencyKey", paymentId)
-                        .V(buyer).addE("paid").to(V(seller))
+                        .addE("paid").from(V(buyer)).to(V(seller))
                         .property("payment_id", paymentId).property("created_at", createdAt)
                         .iterate();
                 return;

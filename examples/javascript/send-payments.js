@@ -6,6 +6,7 @@ const MAX_ATTEMPTS = 100;
 const TIMEOUT_MILLIS = 3000;
 const { AnonymousTraversalSource, statics: __ } = gremlin.process;
 const [host, port, buyer, seller, count] = process.argv.slice(2);
+const parseId = text => /^\d+$/.test(text) ? Number(text) : text;
 const connect = () => new gremlin.driver.DriverRemoteConnection(`ws://${host}:${port}/gremlin`);
 let connection = connect();
 
@@ -18,14 +19,15 @@ function withTimeout(request) {
   return Promise.race([request, timeout]).finally(() => clearTimeout(timer));
 }
 
+// Throws if an account does not exist. A traversal that starts with V(buyer) would then succeed without writing.
 async function sendPayment(paymentId) {
   // A resend must have the same values as the first attempt.
-  const createdAt = Date.now();
+  const createdAt = new Date();
   for (let attempt = 1; ; attempt++) {
     try {
       const g = AnonymousTraversalSource.traversal().withRemote(connection);
       return await withTimeout(g.with_('idempotencyKey', paymentId)
-        .V(buyer).addE('paid').to(__.V(seller))
+        .addE('paid').from_(__.V(parseId(buyer))).to(__.V(parseId(seller)))
         .property('payment_id', paymentId).property('created_at', createdAt)
         .iterate());
     } catch (error) {

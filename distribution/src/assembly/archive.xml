@@ -19,7 +19,17 @@
         <include>LICENSE</include>
         <include>docs/**</include>
         <include>deploy/**</include>
+        <include>examples/**</include>
+        <!-- The other files that the README and the manual link to. -->
+        <include>CONTRIBUTING.md</include>
+        <include>journal/**</include>
+        <include>bench/fraud-queries/README.md</include>
+        <include>bench/src/main/java/io/stratagraph/bench/traffic/Queries.java</include>
+        <include>bench/src/main/resources/**/*.txt</include>
       </includes>
+      <excludes>
+        <exclude>**/node_modules/**</exclude>
+      </excludes>
     </fileSet>
   </fileSets>
   <dependencySets>

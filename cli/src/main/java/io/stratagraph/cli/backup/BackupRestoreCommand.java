@@ -40,7 +40,9 @@ final class BackupRestoreCommand implements Callable<Integer> {
     @Option(names = "--resume", description = "Continue an unfinished restore of this backup.")
     private boolean resumes;
 
-    @Option(names = "--allow-drop", description = "Drop the cluster's indexes and edge orders that the backup lacks.")
+    @Option(
+            names = "--allow-drop",
+            description = "Drop the cluster's indexes, edge orders and expiry rules that the backup lacks.")
     private boolean allowDrop;
 
     @Mixin

@@ -145,6 +145,26 @@ class ExamplesTest {
                 .isEqualTo("[%1$d,%1$d]".formatted(PAYMENT_COUNT));
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void reportsOnlyThePaymentsThatItStored(StockDriver driver) throws Exception {
+        HttpProbe http = HttpProbe.of(cluster.getEndpoint(0));
+        int buyer = 100 + driver.ordinal();
+        Object[] arguments = {LocalNode.HOST, proxyPort, buyer, 1, 1};
+        http.query("g.addV().property(id, 1)");
+
+        Process failing = driver.startExample("SendPayments.java", "send-payments.js", arguments);
+        assertThat(failing.inputReader().readAllAsString())
+                .contains("INVALID_REQUEST:")
+                .doesNotContain("paid 0");
+
+        http.query("g.addV().property(id, " + buyer + ")");
+        assertThat(StockDriver.readOutput(driver.startExample("SendPayments.java", "send-payments.js", arguments)))
+                .contains("paid 0");
+        assertThat(http.query("g.V(1).inE('paid').has('created_at', gt(datetime('2020-01-01'))).id()"))
+                .hasSize(1);
+    }
+
     @Test
     void keepsATransactionOverSeveralConnectionsThroughAPause() throws Exception {
         NodeAddress stickyAddress = new NodeAddress(LocalNode.HOST, proxyPort + 1);

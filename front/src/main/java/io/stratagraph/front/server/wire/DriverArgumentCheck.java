@@ -4,6 +4,7 @@ import io.stratagraph.front.query.Query;
 import io.stratagraph.front.query.Statement;
 import io.stratagraph.model.StratagraphException;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -26,11 +27,14 @@ public final class DriverArgumentCheck {
     /** The steps that take a map of properties. */
     private static final Set<String> PROPERTY_MAP_STEPS = Set.of("mergeV", "mergeE", "option", "property");
 
+    private static final List<Set<?>> DRIVER_OBJECT_FIELDS =
+            List.of(Set.of("typeName", "elementName"), Set.of("sourceInstructions", "stepInstructions"));
+
     private static final Pattern INTEGER = Pattern.compile("-?\\d{1,19}");
     private static final Pattern MEMBERSHIP_BINDING = Pattern.compile("with(?:in|out)\\(\\s*+(\\w++)\\s*+\\)");
 
-    /** Whether {@code toLong()} arrives as a map of {@code value} to its digits. */
-    private final boolean sendsLongAsMap;
+    /** Whether an object without a serializer, or inside a plain object, arrives as the map of its fields. */
+    private final boolean sendsFieldsAsMap;
 
     /** Whether any {@code Set} arrives as an empty map. */
     private final boolean sendsSetAsMap;
@@ -39,7 +43,7 @@ public final class DriverArgumentCheck {
 
     private DriverArgumentCheck(DriverProfile driver, boolean isBinary) {
         boolean isJavaScript = driver.language() == DriverProfile.Language.JAVASCRIPT;
-        this.sendsLongAsMap = isJavaScript && isBinary;
+        this.sendsFieldsAsMap = isJavaScript;
         // Release 3.8 added both types to GraphBinary.
         this.sendsSetAsMap = isJavaScript && !(isBinary && driver.readsOffsetDateTime());
     }
@@ -116,12 +120,16 @@ public final class DriverArgumentCheck {
     }
 
     private void checkMap(Map<?, ?> map, boolean isPropertyValue) {
-        if (sendsLongAsMap
+        if (sendsFieldsAsMap && DRIVER_OBJECT_FIELDS.contains(map.keySet())) {
+            throw StratagraphException.invalidRequest(
+                    "the JavaScript driver sends a token or a traversal inside a plain object as the map of its fields; pass a Map in place of the object");
+        }
+        if (sendsFieldsAsMap
                 && map.size() == 1
                 && map.get("value") instanceof String text
                 && INTEGER.matcher(text).matches()) {
             throw StratagraphException.invalidRequest(
-                    "the JavaScript driver sends toLong() over GraphBinary as the map {value: digits}; pass a number or a BigInt, or write such a map as a literal in a script");
+                    "the JavaScript driver sends toLong() over GraphBinary, or inside a plain object, as the map {value: digits}; pass a number or a BigInt, or write such a map as a literal in a script");
         }
         if (sendsSetAsMap && isPropertyValue && map.isEmpty()) {
             throw StratagraphException.invalidRequest(

@@ -48,9 +48,10 @@ public record DriverProfile(Language language, boolean readsOffsetDateTime) {
                 : UNKNOWN;
     }
 
-    /** Returns whether {@code userAgent} names one of TinkerPop's drivers, and not just a JavaScript runtime. */
+    /** Returns whether {@code userAgent} of a WebSocket names one of TinkerPop's drivers, or a runtime of one that is no browser. */
     public static boolean isStockDriver(String userAgent) {
-        return STOCK_USER_AGENT.matcher(userAgent).find();
+        return STOCK_USER_AGENT.matcher(userAgent).find()
+                || (fromUserAgent(userAgent, true).language() != Language.UNKNOWN && !userAgent.startsWith("Mozilla/"));
     }
 
     /** Returns whether this may be the Python driver, whose {@code tx.commit()} does not read the response. */

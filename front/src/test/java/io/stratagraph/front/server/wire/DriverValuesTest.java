@@ -242,4 +242,10 @@ class DriverValuesTest {
         assertThatThrownBy(() -> transferResult(Format.GRAPH_BINARY, JAVASCRIPT, createVertex(bytes)))
                 .hasMessageStartingWith("INVALID_REQUEST: over GraphBinary");
     }
+
+    @Test
+    void takesAServerRuntimeButNoBrowserForAStockDriver() {
+        assertThat(List.of("node", "Node.js/24", "Python/3.11 aiohttp/3.13.2")).allMatch(DriverProfile::isStockDriver);
+        assertThat(List.of("Mozilla/5.0 (X11; Linux x86_64)", "curl/8", "")).noneMatch(DriverProfile::isStockDriver);
+    }
 }
