@@ -40,8 +40,11 @@ public record Decommission(String nodeName, State state) {
                 .count();
     }
 
-    /** Returns why the replicas of the decommissioned nodes of {@code role} cannot be rebuilt, or null. */
+    /** Returns why the replicas of the decommissioned nodes of {@code role} cannot be rebuilt, or their clients served, or null. */
     public static @Nullable String findBlockingReason(ClusterMap map, NodeRole role) {
+        if (role == NodeRole.FRONT) {
+            return countRemainingNodes(map, role) > 0 ? null : "No other front server remains; add one.";
+        }
         int requiredCount = role == NodeRole.STORAGE ? map.replicaCount() : map.indexReplicaCount();
         int remainingCount = countRemainingNodes(map, role);
         return remainingCount >= requiredCount

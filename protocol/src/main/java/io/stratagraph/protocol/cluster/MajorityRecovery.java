@@ -120,7 +120,8 @@ public final class MajorityRecovery {
                             || map.findNode(name) != null
                             || !listMetadataVoters().contains(name))
                     .map(name -> Decommission.requireNode(map, name))
-                    .filter(node -> !map.findPlacements(node.name()).isEmpty())
+                    .filter(node -> node.role() == NodeRole.FRONT
+                            || !map.findPlacements(node.name()).isEmpty())
                     .toList();
             ClusterMap next = map;
             for (NodeInfo node : nodes) {
@@ -139,6 +140,10 @@ public final class MajorityRecovery {
 
         @SuppressWarnings("NullAway") // null is the only value of Void.
         private CompletableFuture<Boolean> isRunning(NodeInfo node) {
+            if (node.role() == NodeRole.FRONT) {
+                // This is asked only if the request names all front servers, and one of them serves it.
+                return CompletableFuture.completedFuture(true);
+            }
             return node.role() == NodeRole.STORAGE
                     ? CompletableFuture.completedFuture(inventories.containsKey(node.name()))
                     : rpc.call(node.address(), MetadataProtocol.PROBE_NODE, null, RELAY_TIMEOUT_NANOS)

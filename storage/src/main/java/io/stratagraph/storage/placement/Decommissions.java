@@ -32,6 +32,9 @@ public final class Decommissions {
             return map;
         }
         NodeInfo node = Decommission.requireNode(map, nodeName);
+        if (node.role() == NodeRole.FRONT && !isDown) {
+            Decommission.requireRemainingNodes(map.withDecommission(nodeName, State.REMOVED), node);
+        }
         if (map.findPlacements(nodeName).isEmpty()) {
             return map.withDecommission(nodeName, State.REMOVED);
         }

@@ -107,6 +107,16 @@ class PlacementPlannerTest {
     }
 
     @Test
+    void refusesToDecommissionTheLastRunningFrontServer() {
+        ClusterMap map = decommissionNode(addNodes(createMap(3, 2, 1), NodeRole.FRONT, 2, 1), "front1", false);
+
+        assertThatThrownBy(() -> decommissionNode(map, "front2", false))
+                .hasMessageContaining("No other front server remains");
+        assertThat(decommissionNode(map, "front2", true).findDecommissionState("front2"))
+                .isEqualTo(Decommission.State.REMOVED);
+    }
+
+    @Test
     void keepsRetiringReplicaUntilPartitionHasSettled() {
         ClusterMap map = decommissionNode(createMap(4, 2, 1), "storage1", false);
         ClusterHealth health = createHealth(map);
