@@ -31,8 +31,9 @@ final class RecordFile<T> {
             file.read(0, content, 0, content.length);
             byte[] payload = Arrays.copyOf(content, Math.max(0, content.length - Integer.BYTES));
             if (!Arrays.equals(content, appendChecksum(payload))) {
-                throw failNode("file=%s has a wrong checksum. Empty the data directory; the node then rebuilds it."
-                        .formatted(name));
+                throw failNode(
+                        "file=%s is corrupt: its checksum is wrong. Empty the data directory; the node then rebuilds it."
+                                .formatted(name));
             }
             return Optional.of(codec.fromBytes(payload));
         }

@@ -1,6 +1,7 @@
 package io.stratagraph.verification.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.cli.cluster.LocalCluster;
@@ -26,6 +27,22 @@ class NodeExitTest {
                     .contains("Exiting: received signal=SIGTERM")
                     .doesNotContain("SIGHUP");
             assertThat(readLogAfterSignal(nodes, "storage1", "KILL")).endsWith("was ended by signal=SIGKILL\n");
+        }
+    }
+
+    @Test
+    void namesACorruptFileInItsLastMessage(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster =
+                TestCluster.start(directory, ClusterLayout.createSmall(1, 1, 1, 1, TestCluster.findFreeBasePort()))) {
+            LocalCluster nodes = cluster.getCluster();
+            nodes.stopNode("storage1");
+            Files.writeString(
+                    nodes.getDirectory()
+                            .resolve(nodes.getNode("storage1").dataDirectory())
+                            .resolve("files/identity"),
+                    "garbage");
+
+            assertThatThrownBy(() -> nodes.startNode("storage1")).hasMessageContaining("file=identity is corrupt");
         }
     }
 
