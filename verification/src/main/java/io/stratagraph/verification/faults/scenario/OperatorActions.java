@@ -101,7 +101,8 @@ final class OperatorActions {
                     "indexes: [{label: fault_register, property: value, type: string, unique: %s}]"
                             .formatted(isUnique));
             long startNanos = System.nanoTime();
-            log.printEvent(cluster.runCommand("schema", "apply", "--keep-existing", file.toString())
+            log.printEvent(cluster.runCommand(
+                            "schema", "apply", "--keep-existing", "--allow-drop=" + !isUnique, file.toString())
                     .requireSuccess()
                     .output());
             log.addFigure("seconds to apply an index with unique=" + isUnique, EventLog.getSecondsSince(startNanos));
