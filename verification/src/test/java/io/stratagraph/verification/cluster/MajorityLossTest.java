@@ -144,7 +144,7 @@ class MajorityLossTest {
         }
     }
 
-    private static void waitForStatus(TestCluster test, String expected) throws InterruptedException {
+    static void waitForStatus(TestCluster test, String expected) throws InterruptedException {
         while (!test.runCommand("cluster", "status").toString().contains(expected)) {
             Thread.sleep(100);
         }

@@ -1,0 +1,122 @@
+package io.stratagraph.verification.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.cli.cluster.ClusterLayout;
+import io.stratagraph.cli.cluster.LocalCluster;
+import io.stratagraph.client.AdminClient;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.commons.io.file.PathUtils;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Each test asserts the right behavior for one of the README's known issues, and fails the build once it passes. */
+@Tag("cluster")
+@Timeout(300)
+class KnownStorageIssuesTest {
+    @TempDir
+    private Path directory;
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void keepsATransactionWholeWhenAMajorityIsLost() throws Exception {
+        try (TestCluster test = startCluster(5)) {
+            LocalCluster cluster = test.getCluster();
+            GraphTraversalSource g = test.connect(0);
+            cluster.killNode("storage3");
+            g.addV().repeat(__.addV()).times(199).iterate();
+            cluster.killNode("storage1");
+            cluster.killNode("storage2");
+            cluster.launchNode("storage3");
+            MajorityLossTest.waitForStatus(test, "unreachable nodes=[storage1, storage2]");
+
+            test.runCommand(
+                    "node",
+                    "decommission",
+                    "storage1",
+                    "storage2",
+                    "--accept-data-loss",
+                    "--directory=" + cluster.getDirectory());
+            cluster.start();
+
+            assertThat(g.V().count().next()).isIn(0L, 200L);
+        }
+    }
+
+    /** A memory snapshot restores a data directory together with its restart record. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void losesNoWriteWhenOneMachineReturnsFromAMemorySnapshot() throws Exception {
+        try (TestCluster test = startCluster(3);
+                DirectoryStream<Path> records = Files.newDirectoryStream(
+                        Path.of("/dev/shm"),
+                        "stratagraph-%s-storage2-*"
+                                .formatted(new AdminClient(test.getEndpoint(0))
+                                        .bindToCluster()
+                                        .getClusterId()))) {
+            LocalCluster cluster = test.getCluster();
+            Path dataDirectory =
+                    cluster.getDirectory().resolve(cluster.getNode("storage2").dataDirectory());
+            Path restartRecord = records.iterator().next();
+            cluster.stopNode("storage2");
+            PathUtils.copyDirectory(dataDirectory, Files.createDirectory(directory.resolve("snapshot")));
+            byte[] oldRecord = Files.readAllBytes(restartRecord);
+            cluster.startNode("storage2");
+            cluster.killNode("storage3");
+            test.connect(0).addV().iterate();
+            cluster.killNode("storage1");
+            cluster.killNode("storage2");
+
+            PathUtils.deleteDirectory(dataDirectory);
+            Files.move(directory.resolve("snapshot"), dataDirectory);
+            Files.write(restartRecord, oldRecord);
+            for (String name : List.of("storage2", "storage3")) {
+                cluster.launchNode(name);
+            }
+
+            long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(2);
+            String count = "";
+            while (count.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+                Thread.sleep(200);
+                count = test.runCommand("query", "g.V().count()").output().strip();
+            }
+            assertThat(count).isNotEqualTo("0");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void hasOneOwnerForValuesThatTheFirstReleaseToldApart() throws Exception {
+        try (TestCluster test = StoredClusters.startCopy(StoredEqualValuesTest.FIXTURE, directory)) {
+            assertThat(test.connect(0).V().has("ledger", "balance", 0).count().next())
+                    .isOne();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void refusesAnotherWriteWithAnIdempotencyKeyOfTheFirstRelease() throws Exception {
+        try (TestCluster test = StoredClusters.startCopy(Path.of("stored-data", "0.1.0"), directory)) {
+            assertThat(test.runCommand("query", "g.with('idempotencyKey', 'payment-1').addV('other').id()")
+                            .errorOutput())
+                    .startsWith("INVALID_REQUEST");
+        }
+    }
+
+    private TestCluster startCluster(int storageCount) throws Exception {
+        return TestCluster.start(
+                directory, ClusterLayout.createSmall(1, storageCount, 1, 3, TestCluster.findFreeBasePort()));
+    }
+}

@@ -1,0 +1,73 @@
+package io.stratagraph.verification.gremlin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.cli.cluster.ClusterLayout;
+import io.stratagraph.verification.cluster.TestCluster;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.tinkerpop.gremlin.process.traversal.P;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Each test asserts the right behavior for one of the README's known issues, and fails the build once it passes. */
+@Tag("cluster")
+@Timeout(120)
+class KnownQueryIssuesTest {
+    private static TestCluster cluster;
+    private static HttpProbe http;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws Exception {
+        cluster = TestCluster.start(directory, ClusterLayout.createSmall(1, 1, 1, 1, TestCluster.findFreeBasePort()));
+        http = HttpProbe.of(cluster.getEndpoint(0));
+    }
+
+    @AfterAll
+    static void stopCluster() throws Exception {
+        cluster.close();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void keepsAListOperandOfOneItemInGraphBinary() {
+        assertThat(cluster.connect(0).<Object>inject(0).is(P.eq(List.of(0))).toList())
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void keepsADelayedScriptOutOfTheNextTransactionOfItsSession() throws Exception {
+        try (WebSocketProbe first = new WebSocketProbe(cluster.getEndpoint(0), "test");
+                WebSocketProbe delayed = new WebSocketProbe(cluster.getEndpoint(0), "test")) {
+            for (String script : List.of("g.tx().begin()", "g.addV('debit')", "g.tx().rollback()", "g.tx().begin()")) {
+                first.submit("session", script);
+            }
+            delayed.submit("session", "g.addV('credit')");
+            first.submit("session", "g.tx().commit()");
+        }
+
+        assertThat(http.query("g.V().hasLabel('credit').count()")).hasToString("[0]");
+    }
+
+    /** The last of three payments to the hub has the amount of its second outgoing one. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void failsOnBothPathsForAnErrorOfOnePairBeforeDedup() throws Exception {
+        http.query("""
+                g.addV().property(id, 'buyer').addV().property(id, 'hub').addV().property(id, 'seller').iterate();
+                g.inject(1, 2, 20).as('n').V('buyer').addE('paid').to(V('hub')).property(id, select('n')).property('amount', select('n')).iterate();
+                g.inject(10, 20, 30).as('n').V('hub').addE('paid').to(V('seller')).property(id, select('n').asString()).property('amount', select('n'))""");
+        String steps =
+                ".V('buyer').outE('paid').as('previous').repeat(inV().outE().where(math('1 / (_ - previous)').by('amount').is(neq(0))).as('previous')).emit().dedup().count()";
+
+        assertThat(http.postScript("g" + steps).statusCode())
+                .isEqualTo(
+                        http.postScript("g.withSideEffect('unused', 0)" + steps).statusCode());
+    }
+}
