@@ -4,6 +4,9 @@ import io.stratagraph.cli.options.EndpointOptions;
 import io.stratagraph.cli.options.OutputOptions;
 import io.stratagraph.client.AdminClient;
 import io.stratagraph.client.Retries;
+import io.stratagraph.model.CommandException;
+import io.stratagraph.model.ErrorCode;
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.admin.AdminProtocol;
 import io.stratagraph.protocol.admin.AdminProtocol.DropProgress;
 import io.stratagraph.protocol.admin.AdminProtocol.DropRequest;
@@ -40,7 +43,7 @@ final class VertexCommand {
         byte[] continuation = new byte[0];
         do {
             DropRequest request = new DropRequest(id, idType, continuation);
-            DropProgress progress = Retries.callWithRetries(() -> client.call(AdminProtocol.DROP_VERTEX, request));
+            DropProgress progress = Retries.callWithRetries(() -> sendStep(client, request));
             continuation = progress.continuation();
             removedEdgeCount += progress.removedEdgeCount();
             if (System.nanoTime() - reportedNanos >= PROGRESS_INTERVAL_NANOS) {
@@ -50,5 +53,20 @@ final class VertexCommand {
         } while (continuation.length > 0);
         output.printResult(
                 new Result(id, removedEdgeCount), "Dropped vertex %s and %d edges.".formatted(id, removedEdgeCount));
+    }
+
+    /** The first step is not resent if it may have run: the cluster may have finished the drop, and the id may have a new vertex. */
+    private static DropProgress sendStep(AdminClient client, DropRequest request) {
+        try {
+            return client.call(AdminProtocol.DROP_VERTEX, request);
+        } catch (StratagraphException e) {
+            if (request.continuation().length == 0 && e.getCode() == ErrorCode.UNKNOWN_OUTCOME) {
+                throw new CommandException(
+                        e.getMessage()
+                                + "\nThe drop may have begun, and the cluster then finishes it. If the vertex stays, run the command again.",
+                        e);
+            }
+            throw e;
+        }
     }
 }

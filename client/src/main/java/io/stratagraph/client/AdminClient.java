@@ -25,6 +25,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,15 @@ public final class AdminClient {
     private static final Duration QUERY_TIMEOUT = Duration.ofMinutes(61);
 
     private static final String PLAIN_JSON = "application/vnd.gremlin-v3.0+json;types=false";
+
+    /** These send their body only when the server asks for it, so one that is paused cannot run them after the command has ended. */
+    private static final Set<String> DESTRUCTIVE_PATHS = Stream.of(
+                    AdminProtocol.DROP_VERTEX,
+                    AdminProtocol.APPLY_SCHEMA,
+                    AdminProtocol.DECOMMISSION_NODE,
+                    AdminProtocol.RECOVER_PARTITIONS)
+            .map(method -> "/admin/" + method.name())
+            .collect(Collectors.toUnmodifiableSet());
 
     private record QueryRequest(String gremlin) {}
 
@@ -188,6 +199,7 @@ public final class AdminClient {
                 .header("Content-Type", contentType)
                 .header("Accept", PLAIN_JSON)
                 .header(AdminProtocol.VERSION_HEADER, AdminProtocol.VERSIONS.toString())
+                .expectContinue(DESTRUCTIVE_PATHS.contains(path))
                 .POST(HttpRequest.BodyPublishers.ofByteArray(body));
         if (timeout != null) {
             request.timeout(timeout);

@@ -9,6 +9,7 @@ import io.stratagraph.protocol.admin.Json;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -27,6 +28,17 @@ public final class JsonOperation {
             AdminMethod<Q, R> method, Role requiredRole, Function<Q, CompletableFuture<R>> handler) {
         return createOperation(
                 method, requiredRole, body -> handler.apply(parseRequest(method.name(), body, method.requestType())));
+    }
+
+    /** Like {@link #of}. {@code handler} also gets a check that throws once the client has disconnected, to run before each change. */
+    public static <Q extends Record, R> AdminOperation ofCancellable(
+            AdminMethod<Q, R> method, Role requiredRole, BiFunction<Q, Runnable, CompletableFuture<R>> handler) {
+        return new AdminOperation(
+                method.name(),
+                requiredRole,
+                (body, context) -> handler.apply(
+                                parseRequest(method.name(), body, method.requestType()), context::throwIfCancelled)
+                        .thenApply(Json::toBytes));
     }
 
     /** Creates a command of which only the response is JSON. */

@@ -30,12 +30,16 @@ public final class VertexOperations {
     private VertexOperations() {}
 
     public static AdminOperation create(TransactionManager transactions) {
-        return JsonOperation.of(AdminProtocol.DROP_VERTEX, Role.WRITE, request -> continueDrop(transactions, request));
+        return JsonOperation.ofCancellable(
+                AdminProtocol.DROP_VERTEX,
+                Role.WRITE,
+                (request, cancellationCheck) -> continueDrop(transactions, request, cancellationCheck));
     }
 
-    public static CompletableFuture<DropProgress> continueDrop(TransactionManager transactions, DropRequest request) {
+    public static CompletableFuture<DropProgress> continueDrop(
+            TransactionManager transactions, DropRequest request, Runnable cancellationCheck) {
         CompletableFuture<VertexDrop.Progress> step = request.continuation().length == 0
-                ? markVertex(transactions, request)
+                ? markVertex(transactions, request, cancellationCheck)
                 : AdminOperation.decodeRequest(CONTINUATION_CODEC, request.continuation())
                         .runStep(transactions);
         return step.thenApply(progress -> new DropProgress(
@@ -44,7 +48,7 @@ public final class VertexOperations {
     }
 
     private static CompletableFuture<VertexDrop.Progress> markVertex(
-            TransactionManager transactions, DropRequest request) {
+            TransactionManager transactions, DropRequest request, Runnable cancellationCheck) {
         return transactions.runWrite(
                 transactions.getLoop().getNanos() + MARK_TIMEOUT_NANOS,
                 transaction -> transaction
@@ -60,6 +64,7 @@ public final class VertexOperations {
                                                 : "One vertex has the integer id=%s and another the equal string; choose one with --id-type"
                                                         .formatted(request.id()));
                             }
+                            cancellationCheck.run();
                             transaction.markVertex(found.getFirst().id(), false);
                             return new VertexDrop.Progress(
                                     0, VertexDrop.startAt(found.getFirst().id()));

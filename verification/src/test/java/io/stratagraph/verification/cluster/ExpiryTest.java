@@ -7,10 +7,16 @@ import io.stratagraph.client.AdminClient;
 import io.stratagraph.client.schema.SchemaClient;
 import io.stratagraph.client.schema.SchemaFile;
 import io.stratagraph.model.schema.SchemaSpec;
+import io.stratagraph.protocol.admin.AdminMethod;
 import io.stratagraph.protocol.admin.AdminProtocol;
 import io.stratagraph.protocol.admin.ApplyOptions;
+import io.stratagraph.protocol.admin.Json;
 import io.stratagraph.protocol.admin.SchemaReport;
+import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.verification.cluster.TestCluster.CommandResult;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -110,6 +116,55 @@ class ExpiryTest {
         assertThatThrownBy(() -> client.apply(outdated, ApplyOptions.KEEP_EXISTING, messages::add))
                 .hasMessageContainingAll("edge expiry paid.at after 90d", "--allow-drop");
         assertThat(client.show().expiry()).isEqualTo(expectedRules);
+    }
+
+    @Test
+    void runsNoCommandWhoseClientDisconnectedWhileTheFrontServerWasPaused() throws Exception {
+        runQuery("g.addV('kept').property(id, 'kept')");
+        String expectedSchema = cluster.runSuccessfully("schema", "show");
+        NodeAddress endpoint = cluster.getEndpoint(0);
+        try (Socket drop = new Socket(endpoint.host(), endpoint.port());
+                Socket apply = new Socket(endpoint.host(), endpoint.port())) {
+            signalFirstFrontServer("STOP");
+            try {
+                sendAndDisconnect(
+                        drop,
+                        AdminProtocol.DROP_VERTEX,
+                        new AdminProtocol.DropRequest("kept", AdminProtocol.IdType.STRING, new byte[0]));
+                sendAndDisconnect(
+                        apply,
+                        AdminProtocol.APPLY_SCHEMA,
+                        new AdminProtocol.ApplyRequest(
+                                SchemaFile.parse(
+                                        "expiry: [{element: vertex, label: kept, property: at, after: 30d}]", "test"),
+                                ApplyOptions.KEEP_EXISTING));
+            } finally {
+                signalFirstFrontServer("CONT");
+            }
+            assertThat(drop.getInputStream()).isEmpty();
+            assertThat(apply.getInputStream()).isEmpty();
+        }
+        // An operation that continued after its connection has closed would take effect in this time.
+        Thread.sleep(1_000);
+
+        assertThat(cluster.runSuccessfully("schema", "show")).isEqualTo(expectedSchema);
+        assertThat(runQuery("g.V('kept').property('generation', 2).count()")).containsExactly("1");
+    }
+
+    private static void signalFirstFrontServer(String signal) throws Exception {
+        assertThat(cluster.getCluster().getNode("front1").pid()).isPositive();
+        String command = "kill -%s %d"
+                .formatted(signal, cluster.getCluster().getNode("front1").pid());
+        assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
+    }
+
+    private static <Q> void sendAndDisconnect(Socket socket, AdminMethod<Q, ?> method, Q request) throws IOException {
+        String body = Json.MAPPER.writeValueAsString(request);
+        socket.getOutputStream()
+                .write("POST /admin/%s HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s"
+                        .formatted(method.name(), body.length(), body)
+                        .getBytes(StandardCharsets.UTF_8));
+        socket.shutdownOutput();
     }
 
     @Test

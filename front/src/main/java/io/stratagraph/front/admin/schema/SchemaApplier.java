@@ -21,7 +21,7 @@ final class SchemaApplier {
         this.transactions = transactions;
     }
 
-    CompletableFuture<SchemaChange> applySchema(SchemaSpec spec, ApplyOptions options) {
+    CompletableFuture<SchemaChange> applySchema(SchemaSpec spec, ApplyOptions options, Runnable cancellationCheck) {
         return transactions
                 .runRead(transactions.getLoop().getNanos() + CHECK_TIMEOUT_NANOS, transaction -> {
                     List<IndexDefinition> newIndexes = spec.applyTo(transaction.getSchema()).indexes().stream()
@@ -31,6 +31,6 @@ final class SchemaApplier {
                             .toList();
                     return IndexLabelCheck.checkLabels(transaction.getReader(), newIndexes);
                 })
-                .thenCompose(_ -> schemas.apply(spec, options));
+                .thenCompose(_ -> schemas.apply(spec, options, cancellationCheck));
     }
 }

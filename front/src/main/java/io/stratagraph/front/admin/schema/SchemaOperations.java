@@ -30,10 +30,11 @@ public final class SchemaOperations {
                         () -> schemas.read()
                                 .thenCompose(schema ->
                                         notices.listNotices().thenApply(found -> SchemaReport.of(schema, found)))),
-                JsonOperation.of(
+                JsonOperation.ofCancellable(
                         AdminProtocol.APPLY_SCHEMA,
                         Role.ADMIN,
-                        request -> applier.applySchema(request.schema(), request.options())),
+                        (request, cancellationCheck) ->
+                                applier.applySchema(request.schema(), request.options(), cancellationCheck)),
                 JsonOperation.of(
                         AdminProtocol.BUILD_INDEXES, Role.ADMIN, request -> activator.advance(request.continuation())));
     }

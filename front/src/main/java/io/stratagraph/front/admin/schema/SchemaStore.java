@@ -33,7 +33,13 @@ public final class SchemaStore {
      * IndexActivator} finishes those. Consent is checked against the very version that the change replaces.
      */
     public CompletableFuture<SchemaChange> apply(SchemaSpec spec, ApplyOptions options) {
+        return apply(spec, options, () -> {});
+    }
+
+    /** Runs {@code cancellationCheck}, which may throw, before each attempt to store the change. */
+    CompletableFuture<SchemaChange> apply(SchemaSpec spec, ApplyOptions options, Runnable cancellationCheck) {
         return update(schema -> {
+                    cancellationCheck.run();
                     Plan plan = planChange(schema, spec, options);
                     if (options.dryRun()) {
                         return schema;
