@@ -44,7 +44,9 @@ public final class RecoveryClient {
         long startNanos = System.nanoTime();
         Progress progress = poll(List.of());
         while (!progress.outages().isEmpty()) {
-            List<Outage> blocking = filterOutages(progress, Cause.LAST_REPLICA_UNREACHABLE);
+            List<Outage> blocking = filterOutages(progress, Cause.LAST_REPLICA_UNREACHABLE).stream()
+                    .filter(outage -> lostNodes.containsAll(outage.unreachableNodes()))
+                    .toList();
             List<Outage> losses = filterOutages(progress, Cause.MAJORITY_LOST);
             // A node that is still starting may have the map that makes the metadata partition recoverable.
             List<Outage> waiting = filterOutages(
@@ -52,6 +54,7 @@ public final class RecoveryClient {
                     Cause.MAP_MISSING,
                     Cause.MINORITY_UNREACHABLE,
                     Cause.MAJORITY_UNREACHABLE,
+                    Cause.LAST_REPLICA_UNREACHABLE,
                     Cause.UNRECOVERABLE);
             if (!blocking.isEmpty()) {
                 throw new CommandException(joinLines(blocking, Outage::describeWithAdvice));

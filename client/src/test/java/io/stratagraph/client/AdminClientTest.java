@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import io.stratagraph.model.CommandException;
+import io.stratagraph.protocol.admin.Json;
+import io.stratagraph.protocol.cluster.MajorityRecovery;
+import io.stratagraph.protocol.cluster.Outage;
 import io.stratagraph.runtime.NodeAddress;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -85,5 +88,17 @@ class AdminClientTest {
         assertThatThrownBy(() -> client.call("load", new byte[0]))
                 .isInstanceOf(CommandException.class)
                 .hasMessageContaining("role write");
+    }
+
+    @Test
+    void recoveryWaitsForAStartingNodeThatHoldsTheLastReplica() throws InterruptedException {
+        Outage outage = new Outage(List.of(0), Outage.Cause.LAST_REPLICA_UNREACHABLE, List.of("storage1"), List.of());
+        for (List<Outage> outages : List.of(List.of(outage), List.<Outage>of())) {
+            responses.add(new Response(200, new String(Json.toBytes(new MajorityRecovery.Progress(outages)), UTF_8)));
+        }
+
+        assertThat(new RecoveryClient(client, List.of(), _ -> {}).resumePartitions(false))
+                .isEmpty();
+        assertThat(responses).isEmpty();
     }
 }
