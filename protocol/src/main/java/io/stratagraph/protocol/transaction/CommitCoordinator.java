@@ -37,6 +37,11 @@ public final class CommitCoordinator {
     /** Large transactions take longer to prepare, so each millisecond of extra delay covers this many mutations. */
     private static final int MUTATIONS_PER_DELAY_MILLI = 4;
 
+    /** Beyond {@link #BASE_DELAY_BYTES}, it also covers a transfer to the leader and on to its followers, each at 50 Mbit/s. */
+    private static final int BYTES_PER_DELAY_MILLI = 3 << 10;
+
+    private static final int BASE_DELAY_BYTES = 512 << 10;
+
     private static final long BASE_PREPARE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long MAX_WINDOW_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -204,7 +209,12 @@ public final class CommitCoordinator {
             for (int partition : shares.keySet()) {
                 participants[index++] = partition;
             }
-            int sizeDelayMillis = request.mutations().size() / MUTATIONS_PER_DELAY_MILLI;
+            long byteCount = 0;
+            for (ShareEncoder.EncodedShare share : shares.values()) {
+                byteCount += share.mutations().length + share.conditions().length;
+            }
+            int sizeDelayMillis = Math.max(request.mutations().size() / MUTATIONS_PER_DELAY_MILLI, (int)
+                    ((byteCount - BASE_DELAY_BYTES) / BYTES_PER_DELAY_MILLI));
             long attemptTimeoutNanos = BASE_PREPARE_TIMEOUT_NANOS + TimeUnit.MILLISECONDS.toNanos(sizeDelayMillis);
             long remainingNanos = request.deadlineNanos() - startNanos;
             long fenceNanos = Math.min(MAX_FENCE_NANOS, remainingNanos / 4);

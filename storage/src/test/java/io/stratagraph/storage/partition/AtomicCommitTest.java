@@ -6,6 +6,8 @@ import static io.stratagraph.storage.partition.StorageClient.setValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.protocol.transaction.AbortReason;
 import io.stratagraph.protocol.transaction.CommitRequest;
@@ -244,6 +246,23 @@ class AtomicCommitTest {
         cluster.waitUntilReady();
 
         assertThat(List.of(client.read(first), client.read(second))).containsExactly(11L, 21L);
+    }
+
+    @Test
+    void largePrepareOnASlowLinkIsNeitherResentNorFenced() {
+        SimulatedNode leader = cluster.getLeader(1);
+        StorageCluster.HeldMessages prepares = cluster.hold(
+                TransactionMethods.PREPARE, message -> message.getTarget().equals(leader));
+        CompletableFuture<CommitResult> commit = client.startCommit(
+                client.getTimestamp(),
+                List.of(),
+                setValue(first, 11),
+                new Mutation.SetProperty(second, "body", List.of(PropertyValue.of("x".repeat(8 << 20)))));
+        cluster.runForMillis(2000);
+        prepares.release();
+
+        assertThat(cluster.await(commit)).isInstanceOf(CommitResult.Committed.class);
+        assertThat(prepares.messages()).hasSize(1);
     }
 
     /** Returns the commit timestamp. */
