@@ -8,7 +8,9 @@ exited.
 **Cause.** Free space was consulted only above a fixed 1 GiB per loop.
 
 **Fix.** Entries are kept for any follower only until the logs equal the free space.
+The intent records for a lagging index replica had the same flaw, and are now limited by the free space of their leader.
 
-**Cost.** On a small disk, a returning node needs a snapshot sooner.
+**Cost.** On a small disk, a returning node needs a snapshot or an index rebuild sooner.
 
-**Tests.** `LogRetentionTest.logForAStoppedFollowerLeavesFreeSpace`, which failed before the fix.
+**Tests.** `LogRetentionTest.logForAStoppedFollowerLeavesFreeSpace` and
+`IntentPullTest.keepsRecordsForASilentReplicaOnlyWhileTheDiskHasRoom`, which failed before the fix.

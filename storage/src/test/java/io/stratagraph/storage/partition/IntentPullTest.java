@@ -264,6 +264,26 @@ class IntentPullTest {
         assertThat(pullFresh().pending()).isEmpty();
     }
 
+    @Test
+    void keepsRecordsForASilentReplicaOnlyWhileTheDiskHasRoom() {
+        client.setSchema(new Schema(
+                2,
+                2,
+                List.of(new IndexDefinition(1, StorageClient.LABEL, "body", IndexType.STRING, false, 0)),
+                List.of()));
+        for (int count = 0; count < 20; count++) {
+            client.commit(
+                    new Mutation.SetProperty(vertex, "body", List.of(PropertyValue.of(count + "x".repeat(100_000)))));
+        }
+        cluster.runForMillis(3000);
+        assertThat(pull(createRequest(PullRequest.NO_TIMESTAMP, 0, 0))).isInstanceOf(PullResponse.Intents.class);
+
+        cluster.nodes.forEach(node -> node.setDiskCapacityBytes(1 << 20));
+        cluster.runForMillis(3000);
+
+        assertThat(pull(createRequest(PullRequest.NO_TIMESTAMP, 0, 0))).isInstanceOf(PullResponse.Trimmed.class);
+    }
+
     private List<IndexDefinition> addTextIndexes() {
         List<IndexDefinition> indexes = List.of(
                 new IndexDefinition(2, "", "body", IndexType.TEXT, false, 0),

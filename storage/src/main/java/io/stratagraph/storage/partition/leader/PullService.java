@@ -1,6 +1,7 @@
 package io.stratagraph.storage.partition.leader;
 
 import io.stratagraph.model.graph.IntentRecord;
+import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ShardPlacement;
 import io.stratagraph.protocol.index.PullRequest;
 import io.stratagraph.protocol.index.PullResponse;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a leader's intent log to index replicas, and trims it behind the slowest of them. */
@@ -27,6 +29,9 @@ public final class PullService {
 
     /** A search waits for a pending write with more text than this, which would occupy the loop for over 25 ms. */
     private static final int MAX_PENDING_TEXT_COST = 256 << 10;
+
+    /** Kept for a lagging replica however little disk space is free. */
+    private static final int MIN_RETAINED_BYTES = 1 << 20;
 
     private final LeaderTerm term;
 
@@ -116,15 +121,29 @@ public final class PullService {
         return postings;
     }
 
-    /** Proposes to trim the records that every replica of the partition's index shard has made durable. */
+    /** Proposes to trim the records that every replica of the partition's index shard has made durable. If those that are kept for a lagging replica could fill the disk, that replica rebuilds instead. */
     void trimConsumedRecords() {
-        long position = term.context.view().getMap().listAllShards().stream()
+        ClusterMap map = term.context.view().getMap();
+        long[] positions = map.listAllShards().stream()
                 .filter(shard -> shard.partitions().contains(term.state.getPartition()))
                 .flatMap(
                         shard -> shard.replicas().stream().map(name -> ShardPlacement.getReplicaName(shard.id(), name)))
                 .mapToLong(replica -> durablePositions.getOrDefault(replica, 0L))
-                .min()
-                .orElse(0);
+                .sorted()
+                .toArray();
+        IntentLog log = term.state.getIntentLog();
+        long position = positions.length == 0 ? 0 : positions[0];
+        if (log.getBytesSinceTrim() > MIN_RETAINED_BYTES
+                && log.getBytesSinceTrim()
+                                * map.findPlacements(
+                                                term.context.view().getConfig().name())
+                                        .size()
+                        > term.context.runtime().getDisk().getFreeBytes()) {
+            position = LongStream.of(positions)
+                    .filter(durable -> durable > proposedTrimPosition)
+                    .findFirst()
+                    .orElse(log.getEnd());
+        }
         if (position > proposedTrimPosition) {
             proposedTrimPosition = position;
             term.batcher.appendLazily(new Command.TrimIntents(position));

@@ -35,6 +35,7 @@ public final class IntentLog {
 
     private final IntentSegments stored;
     private final long maxRecordCount;
+    private long bytesSinceTrim;
 
     /** The full segments in memory, without a gap between them or before {@link #partialSegment}. */
     private final List<EncodedSegment> fullSegments = new ArrayList<>();
@@ -100,6 +101,7 @@ public final class IntentLog {
         }
         partialSegment.records().add(record);
         partialBytes += record.estimateByteCount();
+        bytesSinceTrim += record.estimateByteCount();
         if (getEnd() % CHUNK_SIZE == 0 || partialBytes >= FULL_SEGMENT_BYTES) {
             fullSegments.add(encodePartialSegment());
             uncapturedBytes += fullSegments.getLast().records.getByteCount();
@@ -110,7 +112,13 @@ public final class IntentLog {
         trimmedPosition = Math.max(trimmedPosition, getEnd() - maxRecordCount);
     }
 
+    /** Returns about the size of the records that were appended since the log was loaded or last trimmed. */
+    public long getBytesSinceTrim() {
+        return bytesSinceTrim;
+    }
+
     void trim(long position) {
+        bytesSinceTrim = 0;
         trimmedPosition = Math.clamp(position, trimmedPosition, getEnd());
     }
 
