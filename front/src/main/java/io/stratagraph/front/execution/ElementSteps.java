@@ -58,7 +58,9 @@ final class ElementSteps {
         if (ids.isEmpty() || !(node.testsExistence() || filter.needsRecord())) {
             return Operator.emitBatch(candidates);
         }
-        KeyDemand keys = getKeysToRead(context, filter, node.keys());
+        boolean mayPassRemoved = !node.testsExistence() && context.graph.hasRemovedVertices();
+        KeyDemand keys = getKeysToRead(context, filter, node.keys())
+                .addDemand(mayPassRemoved ? KeyDemand.LABEL : KeyDemand.NONE);
         VertexQuery query = new VertexQuery(filter.labels(), filter.filters(), keys.needsRecord(), keys.keys());
         GraphReader reader = context.transaction.getReader();
         if (!keys.needsRecord()) {
@@ -82,6 +84,8 @@ final class ElementSteps {
                         VertexRecord record = results.next();
                         if (record != null) {
                             context.graph.getRecordCache().addRecord(vertex, record, keys.keys());
+                        } else if (mayPassRemoved) {
+                            record = context.graph.findRemovedVertex(vertex.getId(), query);
                         }
                         return record != null && filter.testKeys(record);
                     });

@@ -182,6 +182,17 @@ final class GraphView {
                         Arrays.stream(resultIndexes).mapToObj(results::get).toList());
     }
 
+    /** Returns the record of the vertex {@code id} if the statement has removed it, and its label alone satisfies {@code query}. */
+    @Nullable
+    VertexRecord findRemovedVertex(ElementId id, VertexQuery query) {
+        VertexRecord record = removedVertices.get(id);
+        return record != null && query.matches(record) ? record : null;
+    }
+
+    boolean hasRemovedVertices() {
+        return !removedVertices.isEmpty();
+    }
+
     private VertexRecord getRemovedVertex(ElementId id) {
         VertexRecord record = removedVertices.get(id);
         if (record == null) {
