@@ -20,6 +20,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode.Instruction;
 import org.apache.tinkerpop.gremlin.process.traversal.Order;
@@ -145,6 +147,15 @@ final class BarrierBuilder {
                     "its value has a nested barrier");
         }
         requireSupport(barrier != null && !barrier.getOperator().equals("barrier"), "its value has no barrier");
-        return builder.requireNoWrite(builder.buildChild(child, new PlanUsage(false, builder.isSequence(), 1, null)));
+        List<PlanNode> value =
+                builder.requireNoWrite(builder.buildChild(child, new PlanUsage(false, builder.isSequence(), 1, null)));
+        // TinkerPop omits a key for which the first barrier has no state, even if a later reduction would have a
+        // result.
+        requireSupport(
+                !Set.of("sum", "min", "max", "mean")
+                                .contains(Objects.requireNonNull(barrier).getOperator())
+                        || value.stream().filter(Plans::isReduction).count() == 1,
+                "its value reduces the result of a numeric reduction");
+        return value;
     }
 }
