@@ -114,6 +114,15 @@ final class PlanBuilder {
         return isRoot && nodes.isEmpty();
     }
 
+    /** Returns whether the steps so far are those of a statement, and emit at most one traverser. */
+    boolean hasSingleTraverser() {
+        boolean isSingle = true;
+        for (PlanNode node : nodes) {
+            isSingle = Plans.hasSingleOutput(node, isSingle);
+        }
+        return isRoot && isSingle;
+    }
+
     boolean isAtEnd() {
         return isRoot && !steps.hasNext();
     }

@@ -54,6 +54,11 @@ final class RepeatBuilder {
         builder.openLoop = null;
 
         boolean isStateful = Plans.hasStatefulNode(body);
+        boolean hasBarrier = QueryFeatures.containsStep(QueryFeatures::isBarrier, arguments);
+        // TinkerPop then takes all input first, which determines the writes that the body sees.
+        requireSupport(
+                !builder.compiler.isMutating || isStateful || !hasBarrier || builder.hasSingleTraverser(),
+                "its body has a nested barrier, and the query writes");
         long times = Math.min(before.times(), after.times());
         if (isStateful
                 || emit != null
@@ -61,7 +66,7 @@ final class RepeatBuilder {
                 || times > MAX_UNROLLED_LOOP_COUNT
                 || builder.compiler.features.readsLoops) {
             // Without a barrier in the body, TinkerPop finishes the loop of one traverser before that of the next.
-            boolean isPerInput = isSequence && !QueryFeatures.containsStep(QueryFeatures::isBarrier, arguments);
+            boolean isPerInput = isSequence && !hasBarrier;
             builder.nodes.add(new Repeat(
                     name, body, before, after, isStateful ? Integer.MAX_VALUE : isPerInput ? 1 : MAX_INPUT_COUNT));
             return;
