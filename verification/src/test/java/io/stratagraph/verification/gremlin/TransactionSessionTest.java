@@ -527,12 +527,15 @@ class TransactionSessionTest {
         assertThat(observer.V().hasLabel(sessionId).values("amounts").next()).isEqualTo(List.of(10, 10, 20));
     }
 
-    @Test
-    void refusesASideEffectWhoseRepetitionsExceedTheValueLimit() throws Exception {
-        String script = "g.inject(1).repeat(union(identity(), identity()).barrier()).times(40)"
+    @ParameterizedTest
+    @CsvSource({"20, maxValueBytes", "40, bytes of memory in one value"})
+    void refusesASideEffectWhoseRepetitionsExceedTheValueLimit(int doublingCount, String limitName) throws Exception {
+        String script = "g.inject(1).repeat(union(identity(), identity()).barrier()).times(%d)".formatted(doublingCount)
                 + ".aggregate('x').cap('x').addV().property('amounts', select('x')).id()";
 
-        assertThat(openProbe(0, DOTNET).submit(sessionId, script)).contains("maxValueBytes");
+        assertThat(openProbe(0, DOTNET).submit(sessionId, script))
+                .startsWith("INVALID_REQUEST")
+                .contains(limitName);
     }
 
     @Test
