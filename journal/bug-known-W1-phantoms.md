@@ -18,3 +18,17 @@ A documented limit of 0.2.0, which an independent model that checked the manual'
   writes. Each `phantom-*` deliberate bug was caught.
 - **Replaced test.** `ConcurrentUpsertTest.countsBetweenWritesDoNotConflict` required two transactions to commit although each had counted the
   label that the other extended. Its successor requires the second to fail.
+
+## Measured cost
+
+Commits 157de41f and 93aa51a6 ran alternately, three times each, on a virtual machine with 32 cores: 2 front, 3 storage and 2 index processes, 24 partitions.
+Each upsert created a vertex, from 16 closed-loop HTTP clients. No request failed.
+
+| | Before | After |
+| --- | --- | --- |
+| `bench run --rate 5000` on 300,000 edges: operations/s per core | 1,488 to 1,550 | 1,554 to 1,589 |
+| Its write p99, ms | 8.9 to 10.4 | 9.3 to 9.7 |
+| `mergeV` by a non-unique index, per second | 2,258 to 2,343 | 1,338 to 1,437 |
+| Its median, ms | 6.7 to 6.9 | 11.4 to 11.9 |
+| `mergeV` by a unique index directly afterwards, per second | 3,007 to 3,289 | 2,786 to 2,823 |
+| The same on a new cluster | 2,885 and 2,965; 564 in a disturbed run | 2,759 to 3,094 |

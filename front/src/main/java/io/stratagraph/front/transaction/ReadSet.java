@@ -13,6 +13,7 @@ import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.EdgeRanges;
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.SearchCondition;
 import io.stratagraph.model.query.ValuePredicate;
 import io.stratagraph.model.query.VertexQuery;
 import java.util.ArrayList;
@@ -71,6 +72,10 @@ final class ReadSet {
     SearchSet getSearches() {
         checkConditionCount();
         return searches;
+    }
+
+    List<SearchCondition> collectSearches(int partitionCount) {
+        return searches.collectConditions(writes, partitionCount);
     }
 
     /** Adds a condition that is validated under any isolation. */

@@ -196,7 +196,10 @@ public final class TransactionManager {
         CompletableFuture<List<Mutation>> planned = Futures.callSafely(() -> uniqueEdgeCheck
                 .checkNewEdges(transaction)
                 .thenCompose(_ -> new CommitPlanner(transaction).planMutations()));
-        if (transaction.mode == Mode.INTERACTIVE) {
+        if (!collectSearches(transaction).isEmpty()) {
+            // Searches must be validated within seconds of the coordinator's latest timestamp.
+            planned = planned.thenCompose(mutations -> view.getTimestamp().thenApply(_ -> mutations));
+        } else if (transaction.mode == Mode.INTERACTIVE) {
             // The coordinator needs a recent timestamp to keep the outcome known.
             planned = planned.thenCombine(view.getTimestamp(), (mutations, timestamp) -> mutations);
         }
@@ -215,7 +218,7 @@ public final class TransactionManager {
         WriteState state = transaction.getWriteState();
         ClusterMap map = view.getMap();
         return map.featureVersion().includes(FeatureVersion.SEARCH_VALIDATION)
-                ? state.reads().getSearches().collectConditions(state.writes(), map.getPartitionCount())
+                ? state.reads().collectSearches(map.getPartitionCount())
                 : List.of();
     }
 

@@ -1,5 +1,6 @@
 package io.stratagraph.protocol.transaction;
 
+import io.stratagraph.model.Timestamps;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * One participant's share of a transaction. The lists stay encoded, so that a leader copies them into its log and a
  * follower decodes only the mutations, and only when they commit.
  *
- * @param recoveryDelayMillis how long a participant waits for the decision before it starts recovery
+ * @param recoveryDelayMillis how long a participant waits for the decision before it starts recovery. It must be equal for all of them; see {@link #getMaxSearchCommitTimestamp}
  * @param participants the ids of all participating partitions, ascending
  * @param encodedConditions the list of read conditions. From {@code FeatureVersion.SEARCH_VALIDATION} on, a list of search conditions may follow it
  */
@@ -42,6 +43,7 @@ public record PrepareRecord(
     /** Leaves room, within the 128 MiB of one message, for the other commands of the log entry. */
     private static final int MAX_ELEMENT_BYTES = 120 << 20;
 
+    private static final long RECOVERY_DELAYS_PER_SEARCH_LOCK = 4;
     private static final int MAX_INLINE_DECODE_BYTES = 32 << 10;
 
     /**
@@ -53,6 +55,14 @@ public record PrepareRecord(
                 ? null
                 : "cannot log the transaction's prepareBytes=%d, ids and read keys included, above maxPrepareBytes=%d; split it"
                         .formatted(byteCount, maxBytes);
+    }
+
+    /**
+     * Returns the highest timestamp at which the transaction may commit if it has a search. A write above it need not wait for the
+     * outcome, which a partition without a majority could delay without a limit.
+     */
+    public long getMaxSearchCommitTimestamp() {
+        return key.attemptTimestamp() + Timestamps.fromMillis(RECOVERY_DELAYS_PER_SEARCH_LOCK * recoveryDelayMillis);
     }
 
     /** Returns whether the prepare entry itself commits the transaction. */

@@ -48,6 +48,9 @@ class SearchIsolationTest {
     private static final SearchCondition FLAGGED_SEARCH =
             createSearch(HAS_MATCH, PropertyFilter.of("flagged", Operator.EQ, true));
 
+    /** Matches nothing. A write with it waits or dies by its age, like any other that searches. */
+    private static final SearchCondition OTHER_SEARCH = createSearch(PropertyFilter.of(KEY, Operator.EQ, -1L));
+
     private final StorageCluster cluster = new StorageCluster(1);
     private final StorageClient client = cluster.addClient();
     private final ElementId vertex = client.addVertex(0, 1);
@@ -80,7 +83,7 @@ class SearchIsolationTest {
     void olderSearchWaitsForTheOutcomeOfAPreparedMatch(boolean commits) {
         TransactionKey searcher = client.createKey();
         TransactionKey writer = client.createKey();
-        Prepared write = (Prepared) client.prepare(writer, ALL, createMatch());
+        Prepared write = (Prepared) cluster.await(startSearch(0, writer, OTHER_SEARCH, createMatch()));
 
         CompletableFuture<TransactionStatus> search = startSearch(0, searcher, SEARCH);
         assertWaits(search);
@@ -115,7 +118,7 @@ class SearchIsolationTest {
         TransactionKey searcher = client.createKey();
         assertPrepared(startSearch(0, searcher, SEARCH));
 
-        assertConflict(client.startPrepare(client.createKey(), ALL, List.of(), createMatch()));
+        assertConflict(startSearch(0, client.createKey(), OTHER_SEARCH, createMatch()));
         CompletableFuture<TransactionStatus> olderWrite = client.startPrepare(older, ALL, List.of(), createMatch());
         CompletableFuture<TransactionStatus> localWrite =
                 client.startPrepare(client.createKey(), new int[] {0}, List.of(), setValue(vertex, MATCH));
@@ -143,12 +146,35 @@ class SearchIsolationTest {
     }
 
     @Test
+    void waitingMatchKeepsNewSearchesOut() {
+        TransactionKey searcher = client.createKey();
+        assertPrepared(startSearch(0, searcher, SEARCH));
+        CompletableFuture<TransactionStatus> write =
+                client.startPrepare(client.createKey(), ALL, List.of(), createMatch());
+        assertWaits(write);
+
+        assertConflict(startSearch(0, client.createKey(), SEARCH));
+        assertPrepared(startSearch(0, client.createKey(), OTHER_SEARCH));
+        client.resolve(0, searcher, ResolveRequest.ABORTED);
+
+        assertPrepared(write);
+    }
+
+    @Test
+    void searchNeverWaitsForAnUndecidedWriteWithoutASearch() {
+        TransactionKey searcher = client.createKey();
+        client.prepare(client.createKey(), ALL, createMatch());
+
+        assertConflict(startSearch(0, searcher, SEARCH));
+    }
+
+    @Test
     void newLeaderLocksTheSearchOfAPrepareRecord() {
         cluster.hold(TransactionMethods.FENCE, _ -> true);
         assertPrepared(startSearch(0, client.createKey(), SEARCH));
         cluster.changeLeader(0);
 
-        assertConflict(client.startPrepare(client.createKey(), ALL, List.of(), createMatch()));
+        assertConflict(startSearch(0, client.createKey(), OTHER_SEARCH, createMatch()));
     }
 
     @Test
@@ -175,7 +201,7 @@ class SearchIsolationTest {
     void rejectsTheLastOfASearchAndTwoPendingHalvesOfAMatch(int searchIndex) {
         List<Supplier<CompletableFuture<TransactionStatus>>> prepares = new ArrayList<>();
         for (Mutation half : List.of(setValue(vertex, MATCH), setFlag(vertex))) {
-            prepares.add(() -> client.startPrepare(client.createKey(), ALL, List.of(), half));
+            prepares.add(() -> startSearch(0, client.createKey(), OTHER_SEARCH, half));
         }
         prepares.add(searchIndex, () -> startSearch(0, client.createKey(), FLAGGED_SEARCH));
 

@@ -8,6 +8,7 @@ import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.front.transaction.Isolation;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.FeatureVersion;
+import io.stratagraph.model.Slots;
 import io.stratagraph.model.VersionRange;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.Operator;
@@ -17,12 +18,15 @@ import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.transaction.TransactionMethods;
+import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.RpcMethod;
 import io.stratagraph.simulation.SimulatedMessage;
 import io.stratagraph.simulation.SimulatedNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -149,6 +153,30 @@ class PhantomTest {
         cluster.runForSeconds(2);
         assertThat(fences).isEmpty();
         assertThat(front.find(500L)).hasSize(commits ? 1 : 0);
+    }
+
+    @Test
+    void undecidedSearchAdmitsMatchesOnceItCanOnlyCommitBelowThem() {
+        startCluster(FeatureVersion.SUPPORTED, false);
+        Front writer = cluster.addFront(false);
+        GraphTransaction transaction = searchAndAdd(front.beginTransaction(), 500, 501);
+        int silentPartition = (Slots.getPartition(ElementId.of(0).getSlot(), PARTITION_COUNT) + 1) % PARTITION_COUNT;
+        cluster.hold(TransactionMethods.FENCE, _ -> true);
+        IndexCluster.HeldMessages prepares = cluster.hold(
+                TransactionMethods.PREPARE,
+                message -> message.decodeRequest().orElse(null) instanceof TransactionMethods.PrepareRequest request
+                        && request.partition() == silentPartition);
+        CompletableFuture<Void> write = new CompletableFuture<>();
+        cluster.simulation.schedule(
+                Duration.ofMillis(100).toNanos(),
+                () -> Futures.forward(
+                        writer.startSet(0, 500L)
+                                .thenCompose(_ -> writer.startFind(500L))
+                                .thenRun(prepares::release),
+                        write));
+
+        assertThat(front.tryCommit(transaction)).isFalse();
+        assertThat(write).isCompleted();
     }
 
     private void startCluster(VersionRange featureVersions, boolean isUnique) {

@@ -214,6 +214,7 @@ public final class PrepareService {
 
         @Override
         public void run() {
+            term.searchLocks.removeWaitingWriter(record.key().id());
             if (term.isEnded()) {
                 return;
             }
@@ -243,6 +244,14 @@ public final class PrepareService {
                 reject(record.key(), vote, AbortReason.WRONG_PARTITION, term.state.describeForeignSlots());
                 return;
             }
+            if (searchCheck != null && minCommitTimestamp > record.getMaxSearchCommitTimestamp()) {
+                reject(record.key(), vote, AbortReason.UNAVAILABLE, "did not validate the searches in time");
+                return;
+            }
+            if (term.searchLocks.hasWaitingWriter(contents.searches())) {
+                reject(record.key(), vote, SearchCheck.CONFLICT);
+                return;
+            }
             if (searchCheck != null
                     && !searchCheck.tryPass(this, () -> reject(record.key(), vote, SearchCheck.CONFLICT))) {
                 return;
@@ -263,9 +272,13 @@ public final class PrepareService {
                 waitOrReject(writer, SearchCheck.CONFLICT);
                 return;
             }
-            PendingTransaction searcher = term.searchLocks.findSearcher(contents.mutations(), footprints);
+            PendingTransaction searcher =
+                    term.searchLocks.findSearcher(contents.mutations(), footprints, minCommitTimestamp);
             if (searcher != null) {
                 waitOrReject(searcher, SEARCH_LOCK_CONFLICT);
+                if (searchCheck == null && vote.rejection == null) {
+                    term.searchLocks.addWaitingWriter(record.key().id(), contents.mutations(), footprints);
+                }
                 return;
             }
             RowSizes sizes = Objects.requireNonNull(vote.loader).updateApplyCost(contents);
@@ -310,13 +323,21 @@ public final class PrepareService {
             }
         }
 
+        /** Orders all transactions alike on every partition: those without a search first, and then by age. */
+        private boolean precedes(PendingTransaction holder) {
+            boolean hasSearch = searchCheck != null;
+            return hasSearch == term.searchLocks.hasSearch(holder)
+                    ? isOlder(record.key(), holder.prepared.getRecord().key())
+                    : !hasSearch;
+        }
+
         /** Wait-die: a transaction that may hold locks elsewhere waits only where that cannot close a cycle. */
         private void waitOrReject(PendingTransaction holder, Aborted rejection) {
             PrepareRecord held = holder.prepared.getRecord();
             boolean isDeadlockFree = record.hasSingleParticipant()
                     || held.hasSingleParticipant()
                     || holder.phase == Phase.RESOLVING
-                    || isOlder(record.key(), held.key());
+                    || precedes(holder);
             if (isDeadlockFree && canWait()) {
                 term.waitForTransaction(holder, this);
                 return;

@@ -19,8 +19,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SearchLocks {
     private final Map<PendingTransaction, List<SearchCondition>> searchesByHolder = new LinkedHashMap<>();
+    /** By transaction id. They keep new searches out, whose overlapping locks might otherwise never all be released. */
+    private final Map<Long, Writes> waitingWrites = new LinkedHashMap<>();
+
     private final LockTable locks;
     private final PartitionState state;
+
+    private record Writes(List<Mutation> mutations, List<Footprint> footprints) {}
 
     public SearchLocks(LockTable locks, PartitionState state) {
         this.locks = locks;
@@ -39,6 +44,31 @@ public final class SearchLocks {
         }
     }
 
+    public boolean hasSearch(PendingTransaction transaction) {
+        return searchesByHolder.containsKey(transaction);
+    }
+
+    public void addWaitingWriter(long transactionId, List<Mutation> mutations, List<Footprint> footprints) {
+        waitingWrites.put(transactionId, new Writes(mutations, footprints));
+    }
+
+    public void removeWaitingWriter(long transactionId) {
+        if (!waitingWrites.isEmpty()) {
+            waitingWrites.remove(transactionId);
+        }
+    }
+
+    /** Returns whether a waiting writer may add a match to one of {@code searches}. */
+    public boolean hasWaitingWriter(List<SearchCondition> searches) {
+        for (SearchCondition search : searches) {
+            if (waitingWrites.values().stream()
+                    .anyMatch(writes -> mayAddMatch(writes.mutations, writes.footprints, search))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns a pending transaction that may add a match to one of {@code searches}, or null. */
     public @Nullable PendingTransaction findWriter(List<SearchCondition> searches) {
         for (SearchCondition search : searches) {
@@ -51,9 +81,14 @@ public final class SearchLocks {
         return null;
     }
 
-    /** Returns a pending transaction with a search to which {@code mutations}, which have {@code footprints}, may add a match, or null. */
-    public @Nullable PendingTransaction findSearcher(List<Mutation> mutations, List<Footprint> footprints) {
+    /** Returns a pending transaction with a search to which {@code mutations}, which have {@code footprints}, may add a match, or null.
+     * It ignores those that commit below {@code minCommitTimestamp} or not at all. */
+    public @Nullable PendingTransaction findSearcher(
+            List<Mutation> mutations, List<Footprint> footprints, long minCommitTimestamp) {
         for (Map.Entry<PendingTransaction, List<SearchCondition>> held : searchesByHolder.entrySet()) {
+            if (held.getKey().prepared.getRecord().getMaxSearchCommitTimestamp() < minCommitTimestamp) {
+                continue;
+            }
             for (SearchCondition search : held.getValue()) {
                 if (mayAddMatch(mutations, footprints, search)) {
                     return held.getKey();
