@@ -7,6 +7,7 @@
 **Cause.** Jackson's default YAML parser returns an alias as a string.
 
 **Fix.** `SchemaFile`, the only reader of YAML, uses Jackson's `YAMLAnchorReplayingFactory`. It resolves aliases and merge keys, and refuses an unknown alias.
+Its merges were wrong, so [SnakeYAML replaced it](bug-recheck-jobs-1-yaml-merge.md).
 
 **Cost.** Such a file now means another schema, so applying it again needs `--allow-drop` for the misnamed entries.
 

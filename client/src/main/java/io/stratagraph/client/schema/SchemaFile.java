@@ -1,13 +1,6 @@
 package io.stratagraph.client.schema;
 
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.TextNode;
-import com.fasterxml.jackson.dataformat.yaml.YAMLAnchorReplayingFactory;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.stratagraph.model.CommandException;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.schema.EdgeOrder;
@@ -23,9 +16,18 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.yaml.snakeyaml.LoaderOptions;
+import org.yaml.snakeyaml.Yaml;
+import org.yaml.snakeyaml.constructor.SafeConstructor;
+import org.yaml.snakeyaml.error.MarkedYAMLException;
+import org.yaml.snakeyaml.error.YAMLException;
+import org.yaml.snakeyaml.nodes.Tag;
 
 /** Reads and writes the YAML form of a schema. Every mistake is refused with its location; none is ignored. */
 public final class SchemaFile {
@@ -46,6 +48,17 @@ public final class SchemaFile {
     /** The characters that would end a YAML comment, or that YAML refuses. */
     private static final Pattern UNPRINTABLE = Pattern.compile("[\\p{C}\\p{Zl}\\p{Zp}]");
 
+    /** Allows several merges in each entry of the largest schema. */
+    private static final int MAX_ALIAS_COUNT = 10_000;
+
+    /** Reads a name that looks like a date as text. */
+    private static final class SchemaConstructor extends SafeConstructor {
+        SchemaConstructor(LoaderOptions options) {
+            super(options);
+            yamlConstructors.put(Tag.TIMESTAMP, new ConstructYamlStr());
+        }
+    }
+
     private SchemaFile() {}
 
     public static SchemaSpec read(Path file) {
@@ -62,24 +75,27 @@ public final class SchemaFile {
 
     /** Parses {@code yaml}; error messages start with {@code sourceName}. */
     public static SchemaSpec parse(String yaml, String sourceName) {
-        // The default factory returns the name of an alias instead of its value.
-        ObjectMapper mapper = new YAMLMapper(new YAMLAnchorReplayingFactory())
-                .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
-                .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+        LoaderOptions options = new LoaderOptions();
+        options.setAllowDuplicateKeys(false);
+        options.setMaxAliasesForCollections(MAX_ALIAS_COUNT);
         try {
-            JsonNode root = mapper.readTree(yaml);
-            if (root.isMissingNode() || root.isNull()) {
+            Object document = new Yaml(new SchemaConstructor(options)).load(yaml);
+            if (document == null) {
                 throw StratagraphException.invalidRequest(
                         "the file is empty; to drop all indexes, write 'indexes: []'");
             }
-            checkKeys(root, "the top level", List.of(INDEXES, EDGE_ORDER, EXPIRY));
+            Map<?, ?> root = checkKeys(document, "the top level", List.of(INDEXES, EDGE_ORDER, EXPIRY));
             return new SchemaSpec(
                     parseList(root, INDEXES, SchemaFile::parseIndex),
                     parseList(root, EDGE_ORDER, SchemaFile::parseEdgeOrder),
                     parseList(root, EXPIRY, SchemaFile::parseExpiryRule));
-        } catch (JsonProcessingException e) {
-            String line = e.getLocation() == null ? "" : ":" + e.getLocation().getLineNr();
-            throw new CommandException("%s%s: invalid YAML: %s".formatted(sourceName, line, e.getOriginalMessage()), e);
+        } catch (MarkedYAMLException e) {
+            String line =
+                    e.getProblemMark() == null ? "" : ":" + (e.getProblemMark().getLine() + 1);
+            throw new CommandException("%s%s: invalid YAML: %s".formatted(sourceName, line, e.getMessage()), e);
+        } catch (YAMLException | IllegalArgumentException | ClassCastException e) {
+            // SnakeYAML throws the latter two for a value that does not fit its tag.
+            throw new CommandException("%s: invalid YAML: %s".formatted(sourceName, e.getMessage()), e);
         } catch (StratagraphException e) {
             throw new CommandException(sourceName + ": " + e.getDetail(), e);
         }
@@ -134,47 +150,49 @@ public final class SchemaFile {
                         .replaceAll(match -> "\\\\U%08x".formatted(match.group().codePointAt(0)));
     }
 
-    private static <T> List<T> parseList(JsonNode root, String key, BiFunction<JsonNode, String, T> entryParser) {
-        JsonNode entries = root.path(key);
-        if (!entries.isArray() && !entries.isMissingNode() && !entries.isNull()) {
+    private static <T> List<T> parseList(Map<?, ?> root, String key, BiFunction<Object, String, T> entryParser) {
+        if (root.get(key) == null) {
+            return List.of();
+        }
+        if (!(root.get(key) instanceof List<?> entries)) {
             throw StratagraphException.invalidRequest(
                     "'%s' must be a list, with '- ' before each entry".formatted(key));
         }
         List<T> values = new ArrayList<>();
-        for (JsonNode entry : entries) {
+        for (Object entry : entries) {
             values.add(entryParser.apply(entry, "entry %d of '%s'".formatted(values.size() + 1, key)));
         }
         return values;
     }
 
-    private static SchemaSpec.Index parseIndex(JsonNode entry, String location) {
-        checkKeys(entry, location, List.of(LABEL, PROPERTY, TYPE, UNIQUE));
-        JsonNode unique = entry.path(UNIQUE);
-        if (!unique.isMissingNode() && !unique.isBoolean()) {
+    private static SchemaSpec.Index parseIndex(Object node, String location) {
+        Map<?, ?> entry = checkKeys(node, location, List.of(LABEL, PROPERTY, TYPE, UNIQUE));
+        Object unique = entry.get(UNIQUE);
+        if (entry.containsKey(UNIQUE) && !(unique instanceof Boolean)) {
             throw StratagraphException.invalidRequest(
-                    "%s has unique=%s; expected true or false".formatted(location, unique));
+                    "%s has unique=%s; expected true or false".formatted(location, describeValue(unique)));
         }
         return new SchemaSpec.Index(
-                entry.has(LABEL) ? getName(entry, LABEL, location) : IndexDefinition.ANY_LABEL,
+                entry.containsKey(LABEL) ? getName(entry, LABEL, location) : IndexDefinition.ANY_LABEL,
                 getName(entry, PROPERTY, location),
                 parseType(getName(entry, TYPE, location), location),
-                unique.asBoolean());
+                unique instanceof Boolean isUnique && isUnique);
     }
 
-    private static EdgeOrder parseEdgeOrder(JsonNode entry, String location) {
-        checkKeys(entry, location, List.of(LABEL, PROPERTY));
+    private static EdgeOrder parseEdgeOrder(Object node, String location) {
+        Map<?, ?> entry = checkKeys(node, location, List.of(LABEL, PROPERTY));
         return new EdgeOrder(getName(entry, LABEL, location), getName(entry, PROPERTY, location));
     }
 
-    private static ExpiryRule parseExpiryRule(JsonNode entry, String location) {
-        checkKeys(entry, location, List.of(ELEMENT, LABEL, PROPERTY, AFTER));
+    private static ExpiryRule parseExpiryRule(Object node, String location) {
+        Map<?, ?> entry = checkKeys(node, location, List.of(ELEMENT, LABEL, PROPERTY, AFTER));
         String elementName = getName(entry, ELEMENT, location);
         ExpiryRule.Element element = Arrays.stream(ExpiryRule.Element.values())
                 .filter(candidate -> candidate.getName().equals(elementName))
                 .findFirst()
                 .orElseThrow(() -> StratagraphException.invalidRequest(
                         "%s has element='%s'; expected vertex or edge".formatted(location, elementName)));
-        String after = entry.path(AFTER).asText();
+        String after = entry.get(AFTER) instanceof String text ? text : describeValue(entry.get(AFTER));
         long afterSeconds = ExpiryRule.parseSeconds(after)
                 .orElseThrow(() -> StratagraphException.invalidRequest(
                         "%s has after='%s'; expected a whole number and the unit s, m, h or d, such as 90d"
@@ -193,29 +211,41 @@ public final class SchemaFile {
         return IndexType.values()[names.indexOf(name)];
     }
 
-    private static String getName(JsonNode entry, String key, String location) {
-        JsonNode value = entry.path(key);
-        if (value.isMissingNode()) {
+    private static String getName(Map<?, ?> entry, String key, String location) {
+        if (!entry.containsKey(key)) {
             throw StratagraphException.invalidRequest("%s lacks '%s'".formatted(location, key));
         }
-        if (!value.isTextual() || value.asText().isEmpty()) {
+        if (!(entry.get(key) instanceof String name) || name.isEmpty()) {
             throw StratagraphException.invalidRequest(
                     "%s has %s=%s; expected a name, in quotes if YAML reads it as another type"
-                            .formatted(location, key, value));
+                            .formatted(location, key, describeValue(entry.get(key))));
         }
-        return value.asText();
+        return name;
     }
 
-    private static void checkKeys(JsonNode node, String location, List<String> allowedKeys) {
-        if (!node.isObject()) {
+    /** Omits the content of a collection, which aliases can make cyclic or exponentially long. */
+    private static String describeValue(@Nullable Object value) {
+        return switch (value) {
+            case Map<?, ?> _ -> "{...}";
+            case Collection<?> _ -> "[...]";
+            case String text -> TextNode.valueOf(text).toString();
+            case null, default -> String.valueOf(value);
+        };
+    }
+
+    /** Returns {@code node} as a mapping. */
+    private static Map<?, ?> checkKeys(Object node, String location, List<String> allowedKeys) {
+        if (!(node instanceof Map<?, ?> mapping)) {
             throw StratagraphException.invalidRequest(
                     "%s must be a mapping with the keys %s".formatted(location, allowedKeys));
         }
-        node.fieldNames().forEachRemaining(key -> {
-            if (!allowedKeys.contains(key)) {
+        for (Object key : mapping.keySet()) {
+            String name = key instanceof String text ? text : describeValue(key);
+            if (!allowedKeys.contains(name)) {
                 throw StratagraphException.invalidRequest(
-                        "%s has the unknown key '%s'; expected %s".formatted(location, key, allowedKeys));
+                        "%s has the unknown key '%s'; expected %s".formatted(location, name, allowedKeys));
             }
-        });
+        }
+        return mapping;
     }
 }

@@ -72,9 +72,40 @@ class SchemaFileTest {
                                 new ExpiryRule(ExpiryRule.Element.VERTEX, "account", "created_at", 60))));
     }
 
+    @Test
+    void mergesOnlyTheAnchoredMappingAndPrefersExplicitKeys() {
+        String yaml = """
+                indexes:
+                  - property: email
+                    <<: &unique_string {type: string, unique: true}
+                    label: account
+                  - property: phone
+                    <<: *unique_string
+                """;
+        assertThat(SchemaFile.parse(yaml, "schema.yaml").indexes())
+                .containsExactly(
+                        new SchemaSpec.Index("account", "email", IndexType.STRING, true),
+                        new SchemaSpec.Index("", "phone", IndexType.STRING, true));
+
+        String override = "  - {type: ip, <<: *unique_string , unique: no, label: 2026-01-01, property: address}";
+        assertThat(SchemaFile.parse(yaml + override, "schema.yaml").indexes())
+                .endsWith(new SchemaSpec.Index("2026-01-01", "address", IndexType.IP, false));
+    }
+
+    @Test
+    void acceptsAMergeInEveryIndex() {
+        StringBuilder yaml = new StringBuilder("indexes:\n  - {<<: &defaults {type: long}, property: first}\n");
+        for (int number = 1; number < SchemaSpec.MAX_INDEX_COUNT; number++) {
+            yaml.append("  - {<<: *defaults , property: key%d}\n".formatted(number));
+        }
+
+        assertThat(SchemaFile.parse(yaml.toString(), "schema.yaml").indexes()).hasSize(SchemaSpec.MAX_INDEX_COUNT);
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "<<",
                 "card",
                 "no",
                 "007",
@@ -120,7 +151,10 @@ class SchemaFileTest {
             indexes: [{label: 007, property: b, type: ip}]          | in quotes
             indexes: [{label: a                                     | schema.yaml:1: invalid YAML
             indexes: [{label: *absent , property: b, type: ip}]     | alias
-            {indexes: [], indexes: []}                              | Duplicate
+            {indexes: [], indexes: []}                              | duplicate key indexes
+            indexes: &cycle [{label: *cycle , property: b, type: ip}] | expected a name
+            indexes: [&cycle {<<: *cycle , type: ip}]               | lacks 'property'
+            indexes: [{label: !!int a, property: b, type: ip}]      | invalid YAML
             edge_order: [{label: a, property: b}, {label: a, property: c}] | two edge orders
             indexes: [{label: , property: b, type: ip}]             | expected a name
             expiry: [{element: node, label: a, property: b, after: 1d}] | expected vertex or edge
