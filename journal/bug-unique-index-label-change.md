@@ -6,8 +6,8 @@
 
 **Cause.** A dropped unique index was removed before any building one advanced.
 
-**Fix.** It stays `dropping`, and so enforced, while a unique index on the same property with a wider or narrower label builds. If that build fails,
-the old index is still dropped, as the file asked.
+**Fix.** It stays `dropping`, and so enforced, while a unique index on the same property with a wider or narrower label builds. For a build that fails,
+see [the later fix](bug-failed-replacement-drops-unique-index.md).
 
 **Cost.** Writes maintain both indexes for longer.
 

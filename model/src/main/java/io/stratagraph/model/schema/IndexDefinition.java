@@ -54,6 +54,11 @@ public record IndexDefinition(
         return property.equals(otherProperty) && label.equals(otherLabel);
     }
 
+    /** Returns whether both indexes are unique on one property, and exactly one of them is on all labels. */
+    public boolean overlapsUniqueIndex(IndexDefinition other) {
+        return unique && other.unique && property.equals(other.property) && label.isEmpty() != other.label.isEmpty();
+    }
+
     public boolean acceptsLabel(String vertexLabel) {
         return label.isEmpty() || label.equals(vertexLabel);
     }

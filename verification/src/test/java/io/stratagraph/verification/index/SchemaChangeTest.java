@@ -133,6 +133,26 @@ class SchemaChangeTest {
     }
 
     @Test
+    void uniqueIndexSurvivesTheFailureOfItsReplacementOnAllLabels() {
+        front.applySchema(UNIQUE_INDEX);
+        SchemaSpec.Index onAllLabels = new SchemaSpec.Index("", KEY, IndexType.LONG, true);
+        front.run(() -> new SchemaStore(front.view)
+                .apply(new SchemaSpec(List.of(onAllLabels), List.of()), ApplyOptions.ALLOW_DROP));
+        // Releases a value while the first index is dropping.
+        front.set(1);
+        cluster.runForSeconds(5);
+
+        assertThat(front.applySchema(onAllLabels)).hasSize(1);
+
+        assertThat(listIndexes()).containsExactly(UNIQUE_INDEX);
+        assertThatThrownBy(() -> front.set(0, "value999")).hasMessageStartingWith("CONSTRAINT_VIOLATION");
+        front.set(0, "value1");
+        assertThat(front.find("value1")).containsExactly(0L);
+        front.assertAllReplicasExact();
+        assertThat(front.verifyGraph().hasDifferences()).isFalse();
+    }
+
+    @Test
     void verifyReportsNoDifferenceForAnIndexThatIsDroppedMeanwhile() {
         front.applySchema(Front.STRING_INDEX);
         Front auditor = cluster.addFront(false);

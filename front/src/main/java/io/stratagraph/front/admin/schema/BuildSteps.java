@@ -108,8 +108,23 @@ final class BuildSteps {
                 }));
     }
 
-    CompletableFuture<?> dropIndex(IndexDefinition index) {
-        return updateIndexes(indexes -> indexes.remove(index));
+    /** Also makes the dropping indexes that {@code failed} was to replace ready again. Writes have maintained them throughout. */
+    CompletableFuture<?> dropFailedIndex(IndexDefinition failed) {
+        return view.getTimestamp()
+                .thenCompose(timestamp -> schemas.updateWithDroppingIndexes((schema, dropping) -> {
+                    List<IndexDefinition> indexes = new ArrayList<>(schema.indexes());
+                    if (!indexes.remove(failed)) {
+                        return schema;
+                    }
+                    for (IndexDefinition replaced : dropping) {
+                        if (replaced.overlapsUniqueIndex(failed)
+                                && indexes.stream()
+                                        .noneMatch(index -> index.covers(replaced.label(), replaced.property()))) {
+                            indexes.add(replaced.withReadyTimestamp(timestamp));
+                        }
+                    }
+                    return schema.withIndexes(indexes);
+                }));
     }
 
     /** Removes the dropping indexes of {@code schema}, or returns false while a transaction may still read them. */

@@ -97,11 +97,9 @@ public final class IndexActivator {
     /** Returns whether a dropping index still keeps values unique that a building index with a wider or narrower label covers. */
     private static boolean needsDroppingIndex(Schema schema) {
         return schema.withoutRebuilds().indexes().stream()
-                .filter(index -> index.isBuilding() && index.unique())
+                .filter(IndexDefinition::isBuilding)
                 .anyMatch(building -> schema.indexes().stream()
-                        .anyMatch(index -> index.isDropping()
-                                && index.property().equals(building.property())
-                                && index.label().isEmpty() != building.label().isEmpty()));
+                        .anyMatch(index -> index.isDropping() && index.overlapsUniqueIndex(building)));
     }
 
     private CompletableFuture<BuildProgress> pollEdgeOrders(List<EdgeOrder> orders) {
@@ -237,7 +235,7 @@ public final class IndexActivator {
     }
 
     private CompletableFuture<BuildProgress> dropFailedIndex(IndexDefinition failed, StratagraphException error) {
-        return steps.dropIndex(failed)
+        return steps.dropFailedIndex(failed)
                 .thenApply(_ -> new BuildProgress(
                         false, "Failed: " + failed.getName(), List.of(error.getMessage()), new byte[0]));
     }

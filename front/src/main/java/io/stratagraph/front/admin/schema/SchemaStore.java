@@ -1,6 +1,7 @@
 package io.stratagraph.front.admin.schema;
 
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.admin.ApplyOptions;
@@ -9,6 +10,7 @@ import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 
 /** Reads the schema from the metadata partition, and changes it by compare-and-set on its version. */
@@ -77,13 +79,22 @@ public final class SchemaStore {
      * dropping index, and a unique index that it removes becomes one. Returns the schema that it saw last.
      */
     CompletableFuture<Schema> update(UnaryOperator<Schema> change) {
+        return update((schema, _) -> change.apply(schema), 1);
+    }
+
+    /** Like {@link #update}, but {@code change} also gets the dropping indexes, the latest drop first. */
+    CompletableFuture<Schema> updateWithDroppingIndexes(BiFunction<Schema, List<IndexDefinition>, Schema> change) {
         return update(change, 1);
     }
 
-    private CompletableFuture<Schema> update(UnaryOperator<Schema> change, int attempt) {
+    private CompletableFuture<Schema> update(BiFunction<Schema, List<IndexDefinition>, Schema> change, int attempt) {
         return read().thenCompose(current -> {
             Schema before = current.withoutDroppingIndexes();
-            Schema after = change.apply(before);
+            Schema after = change.apply(
+                    before,
+                    current.indexes().stream()
+                            .filter(IndexDefinition::isDropping)
+                            .toList());
             CompletableFuture<Boolean> stored = after.equals(before)
                     ? CompletableFuture.completedFuture(true)
                     : view.callMetadataLeader(MetadataProtocol.SET_SCHEMA, after.withDroppingIndexesOf(current));
