@@ -9,7 +9,8 @@ and the copies of two loops that applied such entries at once.
 
 **Fix.** A log buffer above 4 MiB is released after its sync. A history chunk above 1 MiB can be collected at once. Entries above 2 MiB, with the rows
 that they rewrite, reserve their copies from one budget per node, and wait for it. The reproduction then passed 5 of 5 times. The copy of its overlay
-that a pinned snapshot makes is still not charged; it is bounded by the history of its partition, and was not reproduced.
+that a pinned snapshot makes is still not charged; it is bounded by the history of its partition, and was not reproduced: a storage node
+with one partition and a heap of 1,014 MiB served 24 backups, eight at a time, beside 4,379 overwrites of 400 KB (one run).
 
 **Cost.** Large entries of different loops wait for each other on a small heap. Each log frame above 4 MiB needs a new buffer.
 

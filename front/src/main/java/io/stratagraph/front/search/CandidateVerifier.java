@@ -68,6 +68,10 @@ final class CandidateVerifier {
         return !remainder.isEmpty();
     }
 
+    void setRemainder(List<byte[]> candidates) {
+        remainder = candidates;
+    }
+
     CompletableFuture<List<VertexRecord>> verifyRemainder() {
         return verifyPostings(remainder, false);
     }

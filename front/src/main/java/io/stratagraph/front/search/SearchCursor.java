@@ -1,14 +1,19 @@
 package io.stratagraph.front.search;
 
 import io.stratagraph.front.search.CandidateSource.Order;
+import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.PropertyOrder;
+import io.stratagraph.protocol.index.Postings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,15 +93,35 @@ public final class SearchCursor {
                 && sources.stream().skip(1).allMatch(source -> source.getBufferedBytes() < MAX_PROBED_BYTES)) {
             return probeAndSelect().thenCompose(ignored -> next(maxCount));
         }
-        CompletableFuture<List<VertexRecord>> verified = current.source()
+        return current.source()
                 .take(
                         current.needsSort() ? Integer.MAX_VALUE : estimateCandidateCount(maxCount),
                         current.needsSort() ? Long.MAX_VALUE : MAX_CANDIDATE_BYTES)
                 .thenCompose(postings -> {
                     candidateCount += postings.size();
-                    return current.verifier().verify(postings, current.needsSort());
+                    CompletableFuture<List<VertexRecord>> verified = current.verifier()
+                            .verify(postings, false)
+                            .thenCompose(vertices ->
+                                    current.needsSort() && current.verifier().hasRemainder()
+                                            ? sortCandidates(current, postings).thenApply(_ -> new ArrayList<>())
+                                            : CompletableFuture.completedFuture(vertices));
+                    return addAndContinue(verified, current.needsSort(), maxCount);
                 });
-        return addAndContinue(verified, current.needsSort(), maxCount);
+    }
+
+    /** For vertices that exceed one read: sorts {@code postings} by a read of only the indexed keys, and makes them the remainder. */
+    private CompletableFuture<Void> sortCandidates(Selection current, List<byte[]> postings) {
+        return createVerifier(current.source(), List.of(), false)
+                .verify(postings, true)
+                .thenAccept(vertices -> {
+                    sortUnreturnedVertices(vertices, Objects.requireNonNull(plan.getOrder()));
+                    Map<ElementId, List<byte[]>> postingsById =
+                            postings.stream().collect(Collectors.groupingBy(Postings::getVertexId));
+                    current.verifier()
+                            .setRemainder(vertices.stream()
+                                    .flatMap(vertex -> Objects.requireNonNull(postingsById.get(vertex.id())).stream())
+                                    .toList());
+                });
     }
 
     private CompletableFuture<List<VertexRecord>> addAndContinue(
@@ -142,24 +167,36 @@ public final class SearchCursor {
 
     private void selectSource(int sourceIndex) {
         CandidateSource source = sources.get(sourceIndex);
-        CandidateVerifier verifier = new CandidateVerifier(
+        CandidateVerifier verifier =
+                createVerifier(source, propertyKeys, sourceIndex == 0 && getPlanOrder() == Order.DESCENDING);
+        selection = new Selection(source, verifier, sourceIndex > 0 && plan.isOrdered());
+    }
+
+    private CandidateVerifier createVerifier(
+            CandidateSource source, @Nullable List<String> returnedKeys, boolean descending) {
+        return new CandidateVerifier(
                 reader,
-                plan.createVerificationQuery(source.getScan(), propertyKeys),
+                plan.createVerificationQuery(source.getScan(), returnedKeys),
                 source.getScan(),
                 plan.getTermCondition(),
-                sourceIndex == 0 && getPlanOrder() == Order.DESCENDING);
-        selection = new Selection(source, verifier, sourceIndex > 0 && plan.isOrdered());
+                descending);
+    }
+
+    private void sortUnreturnedVertices(List<VertexRecord> vertices, PropertyOrder order) {
+        Comparator<VertexRecord> comparator = order.createVertexComparator();
+        vertices.removeIf(vertex -> vertex.getValues(order.key()).isEmpty()
+                || (lastResult != null && comparator.compare(vertex, lastResult) <= 0));
+        vertices.sort(comparator);
     }
 
     private void addResults(List<VertexRecord> vertices, boolean needsSort) {
         acceptedCount += vertices.size();
         PropertyOrder order = plan.getOrder();
         if (order != null) {
-            vertices.removeIf(vertex -> vertex.getValues(order.key()).isEmpty());
             if (needsSort) {
-                Comparator<VertexRecord> comparator = order.createVertexComparator();
-                vertices.removeIf(vertex -> lastResult != null && comparator.compare(vertex, lastResult) <= 0);
-                vertices.sort(comparator);
+                sortUnreturnedVertices(vertices, order);
+            } else {
+                vertices.removeIf(vertex -> vertex.getValues(order.key()).isEmpty());
             }
             lastResult = vertices.isEmpty() ? lastResult : vertices.getLast();
         }

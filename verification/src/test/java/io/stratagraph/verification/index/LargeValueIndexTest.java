@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.SchemaSpec;
+import io.stratagraph.protocol.index.IndexMethods;
+import io.stratagraph.simulation.SimulatedMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,6 +21,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Indexes over vertices whose values are large or many. */
@@ -76,6 +80,35 @@ class LargeValueIndexTest {
     }
 
     @Test
+    void sortsLargeVerticesOfASecondIndexAndReturnsThemInBoundedPages() {
+        front.applySchema(
+                Front.createIndex(KEY, IndexType.LONG, false), Front.createIndex("kind", IndexType.STRING, false));
+        front.addVertices(3000, id -> id);
+        List<PropertyValue> body = Front.toProperties("x".repeat(100_000));
+        LongStream.range(0, 300)
+                .forEach(id -> front.write(transaction -> {
+                    transaction.setProperty(ElementId.of(id), "body", body);
+                    transaction.setProperty(ElementId.of(id), "kind", Front.toProperties("large"));
+                }));
+        VertexQuery query = Front.createQuery(
+                PropertyFilter.of(KEY, Operator.GTE, 10), PropertyFilter.of("kind", Operator.EQ, "large"));
+
+        List<List<VertexRecord>> pages = new ArrayList<>();
+        front.read(transaction -> transaction
+                .getReader()
+                .findVertices(
+                        transaction.getReader().planOrderedSearch(query, new PropertyOrder(KEY, true), true), 1000)
+                .thenCompose(page -> page.visitPages(pages::add)));
+
+        assertThat(pages.stream().map(List::size)).allMatch(size -> size < 100);
+        List<VertexRecord> vertices = pages.stream().flatMap(List::stream).toList();
+        assertThat(Front.getIds(vertices))
+                .isEqualTo(LongStream.range(10, 300).boxed().toList().reversed());
+        assertThat(vertices.stream().allMatch(vertex -> vertex.getValues("body").equals(body)))
+                .isTrue();
+    }
+
+    @Test
     void returnsLargeVerticesInBoundedPages() {
         front.applySchema(Front.createIndex(KEY, IndexType.LONG, false));
         front.addVertices(300, id -> id);
@@ -94,6 +127,35 @@ class LargeValueIndexTest {
         assertThat(pages).allMatch(page -> page.size() < 100);
         assertThat(pages.stream().flatMap(List::stream))
                 .isEqualTo(LongStream.range(0, 300).boxed().toList());
+    }
+
+    /** The writes during the page have 1 MB each, and a build defers at most 16 MiB. */
+    @ParameterizedTest
+    @CsvSource({"10, false", "20, true"})
+    void readsAPageAgainOnlyIfTooManyBytesWereDeferred(int writeCount, boolean expectsSecondRead) {
+        IndexCluster singlePartition = new IndexCluster(3, 1, 1);
+        Front writer = singlePartition.addFront(false);
+        writer.applySchema(Front.STRING_INDEX);
+        writer.addVertices(writeCount, _ -> "old");
+        IndexCluster.HeldMessages pages =
+                singlePartition.hold(IndexMethods.SCAN_POSTINGS, message -> !message.isRequest());
+        writer.startCall(singlePartition.indexNodes.getFirst(), IndexMethods.REBUILD, 0);
+        singlePartition.simulation.runUntil(() -> !pages.messages().isEmpty());
+        for (int id = 0; id < writeCount; id++) {
+            writer.set(id, "x".repeat(1_000_000));
+        }
+        singlePartition.runForSeconds(1);
+
+        IndexCluster.HeldMessages requests =
+                singlePartition.hold(IndexMethods.SCAN_POSTINGS, SimulatedMessage::isRequest);
+        pages.release();
+        singlePartition.runForSeconds(1);
+        requests.release();
+        singlePartition.waitUntilReady();
+
+        assertThat(!requests.messages().isEmpty()).isEqualTo(expectsSecondRead);
+        writer.assertAllReplicasExact();
+        assertThat(writer.find("old")).isEmpty();
     }
 
     @Test
