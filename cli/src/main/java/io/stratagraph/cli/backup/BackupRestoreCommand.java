@@ -4,16 +4,19 @@ import io.stratagraph.cli.options.EndpointOptions;
 import io.stratagraph.cli.options.OutputOptions;
 import io.stratagraph.client.AdminClient;
 import io.stratagraph.client.FrontServers;
+import io.stratagraph.client.Retries;
 import io.stratagraph.client.backup.BackupDirectory;
 import io.stratagraph.client.backup.BackupManifest;
+import io.stratagraph.client.backup.RestoreRequests;
 import io.stratagraph.client.backup.SnapshotImporter;
-import io.stratagraph.client.load.BatchSender;
 import io.stratagraph.client.load.BulkLoader;
 import io.stratagraph.client.load.ProgressBar;
 import io.stratagraph.client.load.ServerDiscovery;
 import io.stratagraph.client.schema.SchemaClient;
 import io.stratagraph.client.snapshot.ClusterSnapshot;
 import io.stratagraph.model.CommandException;
+import io.stratagraph.model.FeatureVersion;
+import io.stratagraph.protocol.admin.AdminProtocol;
 import io.stratagraph.protocol.admin.ApplyOptions;
 import io.stratagraph.protocol.backup.BackupMethods;
 import io.stratagraph.protocol.backup.RestoreBatch;
@@ -71,15 +74,15 @@ final class BackupRestoreCommand implements Callable<Integer> {
             schema.apply(manifest.schema(), new ApplyOptions(false, allowDrop, false), output::printProgress);
             client.callWithRetries(RestoreBatch.BEGIN_OPERATION, digest.getBytes(StandardCharsets.UTF_8));
         }
-        BatchSender sender = BatchSender.forOperation(
-                servers,
-                RestoreBatch.LOAD_OPERATION,
-                batch -> RestoreBatch.CODEC.toBytes(new RestoreBatch(digest, isResumed, batch.rows())));
+        int featureVersion = Retries.callWithRetries(() -> client.call(AdminProtocol.GET_STATUS))
+                .featureVersion();
+        RestoreRequests requests =
+                new RestoreRequests(digest, isResumed, featureVersion >= FeatureVersion.SEARCH_VALIDATION.getNumber());
         try (ProgressBar progressBar = new ProgressBar(command.commandLine().getErr());
-                BulkLoader loader = new BulkLoader(sender, progressBar, 0, 1, false)) {
-            new SnapshotImporter(directory, manifest, loader).importElements();
+                BulkLoader loader = new BulkLoader(requests.createSender(servers), progressBar, 0, 1, false)) {
+            new SnapshotImporter(directory, manifest, loader, requests).importElements();
         }
-        if (isResumed) {
+        if (isResumed || requests.hasUncheckedVertices()) {
             checkElementCounts(new FrontServers(servers), manifest);
         }
         client.callWithRetries(RestoreBatch.END_OPERATION, digest.getBytes(StandardCharsets.UTF_8));

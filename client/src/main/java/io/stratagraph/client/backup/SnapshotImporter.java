@@ -85,30 +85,57 @@ public final class SnapshotImporter {
     private final BackupDirectory directory;
     private final BackupManifest manifest;
     private final BulkLoader loader;
+    private final RestoreRequests requests;
     private long submittedRowCount;
 
-    public SnapshotImporter(BackupDirectory directory, BackupManifest manifest, BulkLoader loader) {
+    public SnapshotImporter(
+            BackupDirectory directory, BackupManifest manifest, BulkLoader loader, RestoreRequests requests) {
         this.directory = directory;
         this.manifest = manifest;
         this.loader = loader;
+        this.requests = requests;
     }
 
     public void importElements() throws IOException, InterruptedException {
         for (ElementKind kind : ElementKind.values()) {
             submitFiles(kind);
-            List<BulkLoader.BadRow> badRows = loader.awaitBatches().badRows();
-            if (!badRows.isEmpty()) {
-                throw new CommandException(
-                        "The restore is incomplete, because the cluster refused an element of file=%s: %s"
-                                .formatted(
-                                        badRows.getFirst().location(),
-                                        badRows.getFirst().cause()));
+            awaitBatches();
+            if (kind == ElementKind.VERTICES) {
+                importDuplicates();
             }
         }
         if (submittedRowCount != manifest.vertexCount() + manifest.edgeCount()) {
             throw new CommandException("The backup has elementCount=%d, but its manifest lists %d"
                     .formatted(submittedRowCount, manifest.vertexCount() + manifest.edgeCount()));
         }
+    }
+
+    private void awaitBatches() throws InterruptedException {
+        List<BulkLoader.BadRow> badRows = loader.awaitBatches().badRows();
+        if (!badRows.isEmpty()) {
+            throw new CommandException(
+                    "The restore is incomplete, because the cluster refused an element of file=%s: %s"
+                            .formatted(
+                                    badRows.getFirst().location(),
+                                    badRows.getFirst().cause()));
+        }
+    }
+
+    /** Adds the vertices that were refused because the backup itself has their unique value more than once. */
+    private void importDuplicates() throws IOException, InterruptedException {
+        List<RestoreRequests.Violation> violations = requests.endUniqueChecks();
+        if (violations.isEmpty()) {
+            return;
+        }
+        new BackupDuplicates(directory, manifest).checkViolations(violations);
+        for (RestoreRequests.Violation violation : violations) {
+            loader.submit(new Batch(directory.path(), List.of(violation.row()), getProgress()));
+        }
+        awaitBatches();
+    }
+
+    private double getProgress() {
+        return Math.min(1, (double) submittedRowCount / (manifest.vertexCount() + manifest.edgeCount()));
     }
 
     private void submitFiles(ElementKind kind) throws IOException, InterruptedException {
@@ -127,8 +154,7 @@ public final class SnapshotImporter {
                 }
                 readers.addLast(readers.removeFirst());
                 submittedRowCount += rows.size();
-                double progress = (double) submittedRowCount / (manifest.vertexCount() + manifest.edgeCount());
-                if (!loader.submit(new Batch(reader.file, rows, Math.min(1, progress)))) {
+                if (!loader.submit(new Batch(reader.file, rows, getProgress()))) {
                     return;
                 }
             }

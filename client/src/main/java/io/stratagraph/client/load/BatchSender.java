@@ -34,18 +34,13 @@ public final class BatchSender {
 
     /** Returns a sender to the servers that {@link ServerDiscovery#discoverServers} finds. */
     public static BatchSender discoverServers(AdminClient client, Consumer<String> notices) {
-        return forOperation(ServerDiscovery.discoverServers(client, notices), LoadBatch.OPERATION, LoadBatch::toBytes);
-    }
-
-    /** Returns a sender that calls {@code operation} with the request that {@code encoder} makes of each batch. */
-    public static BatchSender forOperation(
-            List<AdminClient> servers, String operation, Function<LoadBatch, byte[]> encoder) {
-        return new BatchSender(servers.stream()
-                .map(server -> createCaller(server, operation, encoder))
+        return new BatchSender(ServerDiscovery.discoverServers(client, notices).stream()
+                .map(server -> createCaller(server, LoadBatch.OPERATION, LoadBatch::toBytes))
                 .toList());
     }
 
-    private static Function<LoadBatch, LoadResult> createCaller(
+    /** Returns a function that calls {@code operation} with the request that {@code encoder} makes of each batch. */
+    public static Function<LoadBatch, LoadResult> createCaller(
             AdminClient server, String operation, Function<LoadBatch, byte[]> encoder) {
         Semaphore freeBytes = new Semaphore(MAX_BYTES_IN_FLIGHT, true);
         return batch -> {

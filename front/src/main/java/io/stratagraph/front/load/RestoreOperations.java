@@ -35,8 +35,11 @@ public final class RestoreOperations {
                 new AdminOperation(
                         RestoreBatch.LOAD_OPERATION,
                         Role.ADMIN,
-                        (body, context) ->
-                                operations.applyBatch(context, AdminOperation.decodeRequest(RestoreBatch.CODEC, body))),
+                        (body, context) -> operations.applyBatch(context, body, true)),
+                new AdminOperation(
+                        RestoreBatch.LOAD_UNIQUE_OPERATION,
+                        Role.ADMIN,
+                        (body, context) -> operations.applyBatch(context, body, false)),
                 new AdminOperation(
                         RestoreBatch.END_OPERATION,
                         Role.ADMIN,
@@ -68,7 +71,8 @@ public final class RestoreOperations {
         });
     }
 
-    private CompletableFuture<byte[]> applyBatch(RequestContext context, RestoreBatch batch) {
+    private CompletableFuture<byte[]> applyBatch(RequestContext context, byte[] body, boolean sharesClaims) {
+        RestoreBatch batch = AdminOperation.decodeRequest(RestoreBatch.CODEC, body);
         RowsByKind rows = RowsByKind.of(batch.rows());
         return BatchTransactions.runWrite(
                 transactions,
@@ -78,6 +82,9 @@ public final class RestoreOperations {
                         .thenCompose(storedDigest -> {
                             checkDigest(storedDigest, batch.backupDigest());
                             transaction.keepDuplicates();
+                            if (!sharesClaims) {
+                                transaction.requireFreeClaims();
+                            }
                             return RowWriter.create(transaction, batch.rows().size())
                                     .restoreRows(rows, batch.isResumed());
                         })

@@ -38,6 +38,7 @@ final class CommitPlanner {
     private final WriteState state;
     private final VertexFinder finder;
     private final boolean keepsDuplicates;
+    private final boolean requiresFreeClaims;
     private final SnapshotCache cache;
     private final WriteSet writes;
     private final ReadSet reads;
@@ -54,6 +55,7 @@ final class CommitPlanner {
         this.state = transaction.getWriteState();
         this.finder = transaction.finder;
         this.keepsDuplicates = transaction.keepsDuplicates;
+        this.requiresFreeClaims = transaction.requiresFreeClaims;
         this.cache = state.cache();
         this.writes = state.writes();
         this.reads = state.reads();
@@ -286,10 +288,11 @@ final class CommitPlanner {
     private CompletableFuture<List<Mutation>> planClaims() {
         CompletableFuture<?> checks = Futures.collectAll(
                 roundedChecks.stream().map(check -> check.checkOwners(state)).toList());
-        return state.planClaims(claims, keepsDuplicates).thenCombine(checks, (claimMutations, _) -> {
-            mutations.addAll(claimMutations);
-            mutations.addAll(writes.getExplicitMutations());
-            return mutations;
-        });
+        return state.planClaims(claims, keepsDuplicates && !requiresFreeClaims)
+                .thenCombine(checks, (claimMutations, _) -> {
+                    mutations.addAll(claimMutations);
+                    mutations.addAll(writes.getExplicitMutations());
+                    return mutations;
+                });
     }
 }

@@ -38,6 +38,7 @@ public final class GraphTransaction {
     final Mode mode;
     final VertexFinder finder;
     boolean keepsDuplicates;
+    boolean requiresFreeClaims;
     private final @Nullable WriteState state;
     private final GraphReader reader;
     private final GraphReader prefetchReader;
@@ -130,6 +131,11 @@ public final class GraphTransaction {
      */
     public void keepDuplicates() {
         keepsDuplicates = true;
+    }
+
+    /** Limits {@link #keepDuplicates} to the checks beside the claims: a claim that has an owner fails the commit. */
+    public void requireFreeClaims() {
+        requiresFreeClaims = true;
     }
 
     /** Exempts the writes that follow from the limits on their bytes, except that of a scalar. Only for one element that a cluster may have held. */

@@ -23,6 +23,9 @@ public record RestoreBatch(String backupDigest, boolean isResumed, List<LoadRow>
     /** Takes a batch and returns a {@code LoadResult}. */
     public static final String LOAD_OPERATION = "restore/load";
 
+    /** Like {@link #LOAD_OPERATION}, but refuses a unique value that has an owner. Exists from feature version 3 on. */
+    public static final String LOAD_UNIQUE_OPERATION = "restore/load-unique";
+
     /** Takes a digest. */
     public static final String END_OPERATION = "restore/end";
 

@@ -44,8 +44,9 @@ final class AdminProxy {
                     HttpResponse<byte[]> response = http.sendAsync(
                                     request.build(), HttpResponse.BodyHandlers.ofByteArray())
                             .join();
+                    byte[] body = responseEditor.apply(path, response.body());
                     exchange.sendResponseHeaders(response.statusCode(), 0);
-                    exchange.getResponseBody().write(responseEditor.apply(path, response.body()));
+                    exchange.getResponseBody().write(body);
                 }
             });
             server.start();

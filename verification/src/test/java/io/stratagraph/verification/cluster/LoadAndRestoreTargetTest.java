@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -186,6 +187,67 @@ class LoadAndRestoreTargetTest {
         assertResumeIsRefused(backup, "vertexCount=3");
         target.runSuccessfully("query", "g.V('c').drop()");
         assertResumeIsExact();
+    }
+
+    @Test
+    void restoreGivesNoSecondOwnerToAUniqueValueOfAClient(@TempDir Path output) throws IOException {
+        target.applySchema("indexes: [{label: account, property: email, type: string, unique: true}]");
+        String addAccount = "g.addV('account').property(id, '%s').property('email', 'a@example.com')";
+        String findOwners = "g.V().has('account', 'email', 'a@example.com').id()";
+        target.runSuccessfully("query", addAccount.formatted("restored"));
+        target.runSuccessfully("backup", "create", output.toString());
+        target.runSuccessfully("query", "g.V().drop()");
+
+        CommandResult result = AdminProxy.runCommand(
+                target.getEndpoint(0),
+                "",
+                (path, body) -> {
+                    if (path.endsWith(RestoreBatch.BEGIN_OPERATION)) {
+                        target.runSuccessfully("query", addAccount.formatted("client"));
+                    }
+                    return body;
+                },
+                "backup",
+                "restore",
+                output.toString());
+
+        assertThat(target.runSuccessfully("query", findOwners).lines()).containsExactly("client");
+        assertThat(result.exitStatus()).isOne();
+        assertThat(result.errorOutput()).contains("vertex=restored", "account.email", "--resume");
+        target.runSuccessfully("query", "g.V('client').drop()");
+        target.runSuccessfully("backup", "restore", "--resume", output.toString());
+        assertThat(target.runSuccessfully("query", findOwners).lines()).containsExactly("restored");
+    }
+
+    @Test
+    void resentBatchKeepsAnEdgeThatAClientChanged() throws IOException {
+        AtomicBoolean isResponseLost = new AtomicBoolean();
+
+        CommandResult result = AdminProxy.runCommand(
+                target.getEndpoint(0),
+                "",
+                (path, body) -> {
+                    if (path.endsWith(RestoreBatch.LOAD_OPERATION)
+                            && !target.runSuccessfully("query", EDGE_QUERY).isBlank()
+                            && !isResponseLost.getAndSet(true)) {
+                        target.runSuccessfully(
+                                "query",
+                                "g.E().has('n', within(1, 5)).drop().iterate(); g.E().has('n', 3).property('n', 9)");
+                        throw new IllegalStateException("Closes the connection without a response");
+                    }
+                    return body;
+                },
+                "backup",
+                "restore",
+                "--allow-drop",
+                backup);
+
+        assertThat(target.runSuccessfully("query", "g.V('a').outE().values('n')")
+                        .lines())
+                .contains("2", "4", "9")
+                .doesNotContain("3")
+                .doesNotHaveDuplicates();
+        assertThat(result.errorOutput()).contains("has written the edge");
     }
 
     private static void interruptRestore(String path) throws IOException {

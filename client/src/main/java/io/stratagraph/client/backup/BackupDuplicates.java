@@ -1,0 +1,69 @@
+package io.stratagraph.client.backup;
+
+import io.stratagraph.client.backup.RestoreRequests.Violation;
+import io.stratagraph.model.CommandException;
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.ClaimKey;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.backup.BackupMethods;
+import io.stratagraph.protocol.backup.BackupMethods.ElementKind;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Distinguishes the duplicates that a backup holds in its unique indexes from values that clients took during its restore. */
+final class BackupDuplicates {
+    private static final int MAX_NAMED_COUNT = 100;
+
+    private final BackupDirectory directory;
+    private final int partitionCount;
+    private final List<IndexDefinition> indexes;
+
+    BackupDuplicates(BackupDirectory directory, BackupManifest manifest) {
+        this.directory = directory;
+        this.partitionCount = manifest.partitionCount();
+        this.indexes = manifest.schema().applyTo(Schema.EMPTY).indexes();
+    }
+
+    /** Throws unless each of {@code violations} shares a unique value with a vertex of the backup that the cluster accepted. */
+    void checkViolations(List<Violation> violations) throws IOException {
+        Set<ElementId> refusedIds = new HashSet<>();
+        Set<ClaimKey> unsharedKeys = new HashSet<>();
+        for (Violation violation : violations) {
+            refusedIds.add(violation.row().vertex().id());
+            deriveClaimKeys(violation.row().vertex()).forEach(unsharedKeys::add);
+        }
+        for (int partition = 0; partition < partitionCount; partition++) {
+            try (BlockFile.Reader blocks =
+                    new BlockFile.Reader(directory.getDataFile(ElementKind.VERTICES, partition))) {
+                for (byte[] block = blocks.readBlock(); block != null; block = blocks.readBlock()) {
+                    BackupMethods.VERTICES_CODEC.fromBytes(block).stream()
+                            .filter(vertex -> !refusedIds.contains(vertex.id()))
+                            .flatMap(this::deriveClaimKeys)
+                            .forEach(unsharedKeys::remove);
+                }
+            }
+        }
+        List<String> causes = violations.stream()
+                .filter(violation -> deriveClaimKeys(violation.row().vertex()).allMatch(unsharedKeys::contains))
+                .map(Violation::cause)
+                .toList();
+        if (!causes.isEmpty()) {
+            throw new CommandException(
+                    "The restore is incomplete, because writes of clients conflict with vertexCount=%d of the backup; undo them and add --resume, or restore into an empty cluster:\n  %s"
+                            .formatted(
+                                    causes.size(),
+                                    String.join("\n  ", causes.subList(0, Math.min(causes.size(), MAX_NAMED_COUNT)))));
+        }
+    }
+
+    private Stream<ClaimKey> deriveClaimKeys(VertexRecord vertex) {
+        return indexes.stream()
+                .filter(index -> index.unique() && index.acceptsLabel(vertex.label()))
+                .flatMap(index -> index.deriveClaimKeys(vertex.getValues(index.property())).stream());
+    }
+}

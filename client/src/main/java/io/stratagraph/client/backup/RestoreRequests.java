@@ -1,0 +1,78 @@
+package io.stratagraph.client.backup;
+
+import io.stratagraph.client.AdminClient;
+import io.stratagraph.client.load.BatchSender;
+import io.stratagraph.model.ErrorCode;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.backup.RestoreBatch;
+import io.stratagraph.protocol.load.LoadBatch;
+import io.stratagraph.protocol.load.LoadResult;
+import io.stratagraph.protocol.load.LoadRow;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+
+/** Turns the batches of one restore into requests, and collects the vertices that violate a constraint. Thread-safe. */
+public final class RestoreRequests {
+    record Violation(LoadRow.WholeVertexRow row, String cause) {}
+
+    private final String digest;
+    private final boolean supportsUniqueChecks;
+    private final Queue<Violation> violations = new ConcurrentLinkedQueue<>();
+
+    /** Also set by an unknown outcome, since a client may change the batch's edges before it is sent again. */
+    private volatile boolean isResumed;
+
+    private volatile boolean checksUniqueValues;
+
+    /** {@code supportsUniqueChecks} says whether all front servers have {@link RestoreBatch#LOAD_UNIQUE_OPERATION}. */
+    public RestoreRequests(String digest, boolean isResumed, boolean supportsUniqueChecks) {
+        this.digest = digest;
+        this.isResumed = isResumed;
+        this.supportsUniqueChecks = supportsUniqueChecks;
+        this.checksUniqueValues = supportsUniqueChecks;
+    }
+
+    public BatchSender createSender(List<AdminClient> servers) {
+        return new BatchSender(servers.stream().map(this::createCaller).toList());
+    }
+
+    /** Returns whether the finished import added a vertex without checking the owners of its unique values. */
+    public boolean hasUncheckedVertices() {
+        return !supportsUniqueChecks || !violations.isEmpty();
+    }
+
+    /** Returns the vertices that were not added. Later batches may give a unique value further owners. */
+    List<Violation> endUniqueChecks() {
+        checksUniqueValues = false;
+        return List.copyOf(violations);
+    }
+
+    private Function<LoadBatch, LoadResult> createCaller(AdminClient server) {
+        Function<LoadBatch, LoadResult> checked =
+                BatchSender.createCaller(server, RestoreBatch.LOAD_UNIQUE_OPERATION, this::encodeBatch);
+        Function<LoadBatch, LoadResult> unchecked =
+                BatchSender.createCaller(server, RestoreBatch.LOAD_OPERATION, this::encodeBatch);
+        return batch -> {
+            try {
+                return (checksUniqueValues ? checked : unchecked).apply(batch);
+            } catch (StratagraphException exception) {
+                if (exception.getCode() == ErrorCode.UNKNOWN_OUTCOME) {
+                    isResumed = true;
+                } else if (exception.getCode() == ErrorCode.CONSTRAINT_VIOLATION
+                        && checksUniqueValues
+                        && batch.rows().size() == 1
+                        && batch.rows().getFirst() instanceof LoadRow.WholeVertexRow row) {
+                    violations.add(new Violation(row, exception.getDetail()));
+                    return LoadResult.EMPTY;
+                }
+                throw exception;
+            }
+        };
+    }
+
+    private byte[] encodeBatch(LoadBatch batch) {
+        return RestoreBatch.CODEC.toBytes(new RestoreBatch(digest, isResumed, batch.rows()));
+    }
+}
