@@ -3,6 +3,7 @@ package io.stratagraph.front.search;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
+import io.stratagraph.model.query.TermFilter;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexDefinition;
 import java.util.ArrayList;
@@ -13,25 +14,25 @@ import org.jspecify.annotations.Nullable;
 /** How the index tier serves one search. It holds operands and index ids, so it serves one request. */
 public final class SearchPlan {
     private final VertexQuery conditions;
-    private final Predicate<VertexRecord> termCondition;
+    private final @Nullable TermFilter termFilter;
     private final List<IndexScan> scans;
     private final @Nullable PropertyOrder order;
 
     /**
      * Creates a plan.
      *
-     * @param termCondition what a result must satisfy besides {@code filters}, and storage cannot evaluate
+     * @param termFilter what a result must satisfy besides {@code filters}, and a read of storage does not evaluate
      * @param scans the alternatives, the default first; with an {@code order}, the first is on its key
      */
     SearchPlan(
             String label,
             List<PropertyFilter> filters,
-            Predicate<VertexRecord> termCondition,
+            @Nullable TermFilter termFilter,
             List<IndexScan> scans,
             @Nullable PropertyOrder order) {
         this.conditions = new VertexQuery(
                 label.equals(IndexDefinition.ANY_LABEL) ? List.of() : List.of(label), filters, true, null);
-        this.termCondition = termCondition;
+        this.termFilter = termFilter;
         this.scans = scans;
         this.order = order;
     }
@@ -43,7 +44,11 @@ public final class SearchPlan {
 
     /** Returns whether a vertex with all its properties is a result, as for one that the transaction has written. */
     public boolean matches(VertexRecord vertex) {
-        return conditions.matches(vertex) && termCondition.test(vertex);
+        return conditions.matches(vertex) && getTermCondition().test(vertex);
+    }
+
+    public @Nullable TermFilter getTermFilter() {
+        return termFilter;
     }
 
     /** Returns the indexes that the search may read, as {@code label.property}. */
@@ -66,7 +71,7 @@ public final class SearchPlan {
     }
 
     Predicate<VertexRecord> getTermCondition() {
-        return termCondition;
+        return termFilter == null ? _ -> true : termFilter::testVertex;
     }
 
     /** Returns the read that verifies the candidates of {@code scan} and also returns {@code propertyKeys}. */

@@ -65,7 +65,7 @@ public final class SearchPlanner {
         if (ordered) {
             scans.addFirst(orderScan);
         }
-        return scans.isEmpty() ? null : new SearchPlan(label, filters, vertex -> true, scans, ordered ? order : null);
+        return scans.isEmpty() ? null : new SearchPlan(label, filters, null, scans, ordered ? order : null);
     }
 
     /** Plans the search for the vertices that have, in any spelling, one of {@code values}, which fit {@code index}. */
@@ -77,11 +77,7 @@ public final class SearchPlanner {
                         .toList())
                 : ValueRanges.forFilter(index, PropertyFilter.of(index.property(), Operator.WITHIN, values));
         return new SearchPlan(
-                index.label(),
-                List.of(),
-                vertex -> true,
-                List.of(new IndexScan(index, ranges, Shape.UNIQUE_VALUES)),
-                null);
+                index.label(), List.of(), null, List.of(new IndexScan(index, ranges, Shape.UNIQUE_VALUES)), null);
     }
 
     /** An index on all vertices serves {@code label} unless that has a ready index of its own on the property. */

@@ -3,6 +3,7 @@ package io.stratagraph.front.transaction;
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.SearchCondition;
+import io.stratagraph.model.query.TermFilter;
 import io.stratagraph.model.query.ValuePredicate;
 import io.stratagraph.protocol.transaction.PrepareRecord;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Replaces search conditions by fewer and smaller ones that match at least the same elements. Every partition gets a copy of them. */
 final class SearchWidener {
@@ -27,7 +29,7 @@ final class SearchWidener {
     private static final List<UnaryOperator<List<SearchCondition>>> STEPS = List.of(
             SearchWidener::mergeEqualities,
             searches -> mapDistinct(searches, SearchWidener::removeOperands),
-            searches -> mapDistinct(searches, search -> replaceFilters(search, Stream.of())),
+            searches -> mapDistinct(searches, search -> replaceFilters(search, null, Stream.of())),
             searches -> mapDistinct(
                     searches, search -> new SearchCondition(search.findsEdges(), List.of(), List.of(), null)));
 
@@ -73,6 +75,7 @@ final class SearchWidener {
             SearchCondition search, Function<String, List<Object>> operandsOfKey) {
         return replaceFilters(
                 search,
+                search.termFilter(),
                 search.filters().stream()
                         .map(filter -> new PropertyFilter(
                                 filter.key(),
@@ -86,12 +89,14 @@ final class SearchWidener {
     private static SearchCondition removeOperands(SearchCondition search) {
         return replaceFilters(
                 search,
+                null,
                 search.filters().stream().map(filter -> PropertyFilter.of(filter.key(), Operator.EXISTS, true)));
     }
 
-    private static SearchCondition replaceFilters(SearchCondition search, Stream<PropertyFilter> filters) {
+    private static SearchCondition replaceFilters(
+            SearchCondition search, @Nullable TermFilter termFilter, Stream<PropertyFilter> filters) {
         return new SearchCondition(
-                search.findsEdges(), search.labels(), filters.distinct().toList(), null);
+                search.findsEdges(), search.labels(), filters.distinct().toList(), null, termFilter);
     }
 
     private static List<SearchCondition> mapDistinct(

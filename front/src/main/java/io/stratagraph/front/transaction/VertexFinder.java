@@ -18,6 +18,7 @@ import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.SearchCondition;
+import io.stratagraph.model.query.TermFilter;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.runtime.Futures;
@@ -202,9 +203,13 @@ final class VertexFinder {
             return page;
         }
         VertexQuery query = search.query;
+        TermFilter termFilter = search.indexPlan == null ? null : search.indexPlan.getTermFilter();
         return search.order == null
                 ? reads.getSearches()
-                        .trackPages(page, new SearchCondition(false, query.labels(), query.filters(), null), isolation)
+                        .trackPages(
+                                page,
+                                new SearchCondition(false, query.labels(), query.filters(), null, termFilter),
+                                isolation)
                 : reads.getSearches().trackOrderedPages(page, query, search.order, isolation);
     }
 

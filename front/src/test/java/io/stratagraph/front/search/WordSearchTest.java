@@ -3,6 +3,7 @@ package io.stratagraph.front.search;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stratagraph.model.query.WordMatcher;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
 import java.text.Normalizer;
@@ -75,12 +76,12 @@ class WordSearchTest {
     @Test
     void countsEachCharacterOfRunTowardWordLimit() {
         assertThat(isFound("海".repeat(70), "words", "海".repeat(64))).isTrue();
-        assertThatThrownBy(() -> new WordSearch("words", "海".repeat(65))).hasMessageContaining("wordCount=65");
+        assertThatThrownBy(() -> new WordMatcher("words", "海".repeat(65))).hasMessageContaining("wordCount=65");
     }
 
     @Test
     void refusesLongOperandBeforeSplittingIt() {
-        assertThatThrownBy(() -> new WordSearch("fuzzy", "\ufdfa".repeat(40_000)))
+        assertThatThrownBy(() -> new WordMatcher("fuzzy", "\ufdfa".repeat(40_000)))
                 .hasMessageContaining("length=40000");
     }
 
@@ -104,11 +105,11 @@ class WordSearchTest {
 
     /** Also asserts that every scan reaches a value that matches. */
     private static boolean isFound(String stored, String mode, String operand) {
-        WordSearch search = new WordSearch(mode, operand);
-        if (!search.matches(stored)) {
+        WordMatcher matcher = new WordMatcher(mode, operand);
+        if (!matcher.test(stored)) {
             return false;
         }
-        assertThat(search.planScans(INDEX))
+        assertThat(new WordSearch(matcher).planScans(INDEX))
                 .isNotEmpty()
                 .allSatisfy(
                         scan -> assertThat(INDEX.encodeKeys(List.of(stored))).anyMatch(scan.createKeyCondition()));

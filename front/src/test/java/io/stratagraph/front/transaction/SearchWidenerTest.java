@@ -8,12 +8,14 @@ import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.SearchCondition;
+import io.stratagraph.model.query.TermFilter;
 import io.stratagraph.protocol.transaction.PrepareRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -50,5 +52,31 @@ class SearchWidenerTest {
             assertThat(PrepareRecord.SEARCHES_CODEC.toBytes(widened)).hasSizeLessThanOrEqualTo(16 << 10);
             assertThat(vertices).allMatch(vertex -> widened.stream().anyMatch(search -> search.matches(vertex)));
         }
+    }
+
+    @Test
+    void keepsTermFiltersUntilTheyAreTooMany() {
+        List<SearchCondition> searches = new ArrayList<>(List.of(createTermSearch("fox")));
+        for (int value = 0; value < 100; value++) {
+            searches.add(
+                    new SearchCondition(false, List.of(), List.of(PropertyFilter.of("key", Operator.EQ, value)), null));
+        }
+        assertThat(SearchWidener.widenToFit(searches, 256)).hasSize(2).contains(createTermSearch("fox"));
+
+        for (int value = 0; value < 100; value++) {
+            searches.add(createTermSearch("word" + value));
+        }
+        VertexRecord vertex =
+                new VertexRecord(ElementId.of(1), "label", Map.of("text", List.of(PropertyValue.of("word99"))));
+        assertThat(SearchWidener.widenToFit(searches, 256)).hasSize(2).anyMatch(search -> search.matches(vertex));
+    }
+
+    private static SearchCondition createTermSearch(String word) {
+        return new SearchCondition(
+                false,
+                List.of(),
+                List.of(PropertyFilter.of("text", Operator.EXISTS, true)),
+                null,
+                new TermFilter("text", "words", word));
     }
 }

@@ -15,12 +15,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param labels the accepted labels; empty accepts all
  * @param bound how far an ordered search was read; null if to its end
+ * @param termFilter the condition of a term search; null for other searches
  */
 public record SearchCondition(
         boolean findsEdges,
         List<String> labels,
         List<PropertyFilter> filters,
-        @Nullable Bound bound) {
+        @Nullable Bound bound,
+        @Nullable TermFilter termFilter) {
+    public SearchCondition(
+            boolean findsEdges, List<String> labels, List<PropertyFilter> filters, @Nullable Bound bound) {
+        this(findsEdges, labels, filters, bound, null);
+    }
+
     public boolean acceptsLabel(String label) {
         return labels.isEmpty() || labels.contains(label);
     }
@@ -57,6 +64,9 @@ public record SearchCondition(
             if (!hasPassingValue.test(filter.key(), filter::testValue)) {
                 return false;
             }
+        }
+        if (termFilter != null && !hasPassingValue.test(termFilter.getKey(), termFilter::testValue)) {
+            return false;
         }
         Bound limit = bound;
         return limit == null || hasPassingValue.test(limit.key(), value -> EdgeRanges.isWithinBound(value, limit));

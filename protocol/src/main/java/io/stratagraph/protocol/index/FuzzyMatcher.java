@@ -1,6 +1,7 @@
 package io.stratagraph.protocol.index;
 
 import io.stratagraph.model.codec.KeyPrefixes;
+import io.stratagraph.model.query.EditDistance;
 import io.stratagraph.model.schema.IndexKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,29 +36,7 @@ public final class FuzzyMatcher {
 
     public boolean matchesWord(String word) {
         int[] codePoints = word.codePoints().toArray();
-        return spellings.stream().anyMatch(spelling -> isWithinEdits(spelling, 0, codePoints, 0, maxEditCount));
-    }
-
-    /** Compares the suffixes from the two start offsets, by trying each edit at their first difference. */
-    private static boolean isWithinEdits(int[] left, int leftStart, int[] right, int rightStart, int editCount) {
-        if (Math.abs((left.length - leftStart) - (right.length - rightStart)) > editCount) {
-            return false;
-        }
-        int commonCount = Arrays.mismatch(left, leftStart, left.length, right, rightStart, right.length);
-        int leftNext = leftStart + commonCount + 1;
-        int rightNext = rightStart + commonCount + 1;
-        if (commonCount < 0 || leftNext > left.length || rightNext > right.length) {
-            return true;
-        }
-        boolean isTransposed = leftNext < left.length
-                && rightNext < right.length
-                && left[leftNext] == right[rightNext - 1]
-                && left[leftNext - 1] == right[rightNext];
-        return editCount > 0
-                && (isWithinEdits(left, leftNext, right, rightNext, editCount - 1)
-                        || isWithinEdits(left, leftNext - 1, right, rightNext, editCount - 1)
-                        || isWithinEdits(left, leftNext, right, rightNext - 1, editCount - 1)
-                        || (isTransposed && isWithinEdits(left, leftNext + 1, right, rightNext + 1, editCount - 1)));
+        return spellings.stream().anyMatch(spelling -> EditDistance.isWithinEdits(spelling, codePoints, maxEditCount));
     }
 
     /** Returns whether the word key with which {@code bytes} begin matches. */

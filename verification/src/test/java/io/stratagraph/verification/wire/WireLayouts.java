@@ -7,6 +7,7 @@ import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.query.NumberSummary;
+import io.stratagraph.model.query.TermFilter;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.protocol.transaction.PrepareRecord;
 import io.stratagraph.storage.partition.state.PreparedTransaction;
@@ -41,6 +42,7 @@ final class WireLayouts {
             SlotTable.divideEvenly(3),
             ClaimKey.forIdempotencyKey("key"),
             createNumberSummary(),
+            new TermFilter("key", "words", "operand"),
             new ReadResult.KeyResults(new byte[] {1, 2, 3, 4}, 1, 2),
             new ReadResult.Matches(new byte[] {1, 2, 3, 4}, 1, 9));
 
