@@ -32,6 +32,9 @@ final class ReadSet {
     /** Storage tests each recent change of a list against each of its ranges, so further ranges become the whole list. */
     private static final int MAX_RANGE_COUNT_PER_LIST = 8;
 
+    /** Each added edge is tested against each filter list of a condition, so further ones become the empty list. */
+    private static final int MAX_FILTER_LIST_COUNT = 64;
+
     private static final Set<Operator> INEQUALITIES = Set.of(Operator.LT, Operator.LTE, Operator.GT, Operator.GTE);
 
     private final WriteSet writes;
@@ -46,6 +49,9 @@ final class ReadSet {
 
     /** What queries read under {@link Isolation#SNAPSHOT}, and a later write may still require to be validated. */
     private final Set<ReadCondition> snapshotReads = new LinkedHashSet<>();
+
+    /** The filters of the queries behind each of the {@link #snapshotReads} of edges, whose bounds may accept more edges. */
+    private final Map<ReadCondition, List<List<PropertyFilter>>> snapshotFilters = new HashMap<>();
 
     /** The vertices of which a query has read all properties, with the strictest isolation of those reads. */
     private final Map<ElementId, Isolation> wholeReads = new HashMap<>();
@@ -163,10 +169,18 @@ final class ReadSet {
      */
     void addListRead(ElementId vertex, AdjacencyQuery query, @Nullable EdgeRecord lastEdge, boolean isEmpty) {
         if (isolation == Isolation.SNAPSHOT && mayPrecedeAddition(query, isEmpty)) {
-            query.forEachReadCondition(vertex, lastEdge, snapshotReads::add);
+            query.forEachReadCondition(vertex, lastEdge, read -> addSnapshotListRead(read, query.filters()));
             checkConditionCount();
         } else {
             query.forEachReadCondition(vertex, lastEdge, this::addQueryRead);
+        }
+    }
+
+    private void addSnapshotListRead(ReadCondition read, List<PropertyFilter> filters) {
+        snapshotReads.add(read);
+        List<List<PropertyFilter>> filterLists = snapshotFilters.computeIfAbsent(read, _ -> new ArrayList<>(1));
+        if (filterLists.size() <= MAX_FILTER_LIST_COUNT && !filterLists.contains(filters)) {
+            filterLists.add(filterLists.size() < MAX_FILTER_LIST_COUNT ? filters : List.of());
         }
     }
 
@@ -247,7 +261,13 @@ final class ReadSet {
                 && writes.getEdgeChanges(list.vertex(), list.direction()).stream()
                         .anyMatch(change -> change.stored == null
                                 && change.current != null
-                                && EdgeRanges.coversEdge(read, list.direction(), change.current));
+                                && EdgeRanges.coversEdge(read, list.direction(), change.current)
+                                && passesFilters(read, change.current));
+    }
+
+    private boolean passesFilters(ReadCondition read, EdgeRecord edge) {
+        return Objects.requireNonNull(snapshotFilters.get(read)).stream()
+                .anyMatch(filters -> filters.stream().allMatch(filter -> filter.test(edge)));
     }
 
     /** Looks the conditions up by edge, because a vertex may have many of both. */

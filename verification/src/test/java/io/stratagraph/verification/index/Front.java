@@ -200,7 +200,7 @@ public final class Front {
         return startWrite(transaction -> transaction.setProperty(ElementId.of(id), KEY, toProperties(values)));
     }
 
-    void write(Consumer<GraphTransaction> body) {
+    public void write(Consumer<GraphTransaction> body) {
         simulation.await(startWrite(body));
     }
 
@@ -300,7 +300,7 @@ public final class Front {
         return runtime.getLoop();
     }
 
-    <T> T run(Supplier<CompletableFuture<T>> operation) {
+    public <T> T run(Supplier<CompletableFuture<T>> operation) {
         return simulation.await(startOperation(operation));
     }
 

@@ -26,6 +26,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Closed-loop clients send 500 payments to one seller, and first read some of its payments. */
 class CheckThenWriteTest {
@@ -57,6 +59,30 @@ class CheckThenWriteTest {
     }
 
     @Test
+    void snapshotChecksAreNotValidatedIfTheAddedEdgeFailsTheirFilters() {
+        assertThat(tryCommitBesidePayment(List.of(
+                        PropertyFilter.of("status", Operator.WITHIN, List.of("fraud", "chargeback")),
+                        PropertyFilter.of("status", Operator.WITHOUT, List.of("ok")),
+                        PropertyFilter.of("status", Operator.NEQ, "ok"),
+                        PropertyFilter.of("status", Operator.GT, "ok"),
+                        PropertyFilter.of("status", Operator.STARTING_WITH, "f"),
+                        PropertyFilter.of("disputed", Operator.EXISTS, true))))
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 64, 100})
+    void snapshotLookupOfTheAddedEdgeIsValidatedAfterOtherChecks(int checkCount) {
+        Stream<PropertyFilter> checks = IntStream.range(0, checkCount)
+                .mapToObj(index -> PropertyFilter.of("key" + index, Operator.EXISTS, true));
+        PropertyFilter lookup = PropertyFilter.of("status", Operator.WITHIN, List.of("ok", "pending"));
+
+        assertThat(tryCommitBesidePayment(
+                        Stream.concat(checks, Stream.of(lookup)).toList()))
+                .isFalse();
+    }
+
+    @Test
     void checksOfTheNewestEdgesAreQueuedAndEachSeesItsPredecessor() {
         List<Long> sequences = runClients(NEWEST, Isolation.SERIALIZABLE, () -> TIMEOUT);
 
@@ -77,6 +103,26 @@ class CheckThenWriteTest {
 
         assertThat(sequences).doesNotHaveDuplicates();
         assertThat(errors).containsOnly(ErrorCode.RETRYABLE);
+    }
+
+    /** Runs one read for each of {@code filters} under snapshot isolation, and adds a payment after a concurrent one. */
+    private boolean tryCommitBesidePayment(List<PropertyFilter> filters) {
+        Front front = lanes.getFirst();
+        GraphTransaction transaction = front.beginTransaction();
+        transaction.setIsolation(Isolation.SNAPSHOT);
+        for (PropertyFilter filter : filters) {
+            AdjacencyQuery check = new AdjacencyQuery(
+                    Direction.IN, List.of("paid"), null, List.of(filter), null, 1, AdjacencyQuery.Output.EDGES, null);
+            front.run(() -> transaction.getReader().readEdges(List.of(SELLER), check));
+        }
+        transaction.addEdge(createPayment(1));
+        front.write(other -> other.addEdge(createPayment(2)));
+        return front.tryCommit(transaction);
+    }
+
+    private static EdgeRecord createPayment(long buyerId) {
+        EdgeKey key = new EdgeKey(ElementId.of(buyerId), "paid", SELLER, ElementId.of(buyerId), false);
+        return new EdgeRecord(key, Map.of("status", "ok"));
     }
 
     /** Returns the sequence numbers of the committed payments. */
