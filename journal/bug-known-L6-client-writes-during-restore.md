@@ -18,3 +18,4 @@ A resent or resumed batch still adds an element again that a client has dropped.
 refused vertices in memory. None of this was measured.
 
 **Tests.** `LoadAndRestoreTargetTest.restoreGivesNoSecondOwnerToAUniqueValueOfAClient` and `resentBatchKeepsAnEdgeThatAClientChanged`, which both failed before.
+The first reproduction now exits 1 and names the 7 vertices; each value has one owner, also after `--resume`.

@@ -29,7 +29,7 @@ public final class LoadOperation {
         return BatchTransactions.runWrite(
                 transactions,
                 context,
-                transaction -> RowWriter.create(transaction, batch.rows().size())
+                transaction -> RowWriter.create(transaction, batch.rows().size(), context.getMaxMemoryBytes())
                         .mergeRows(rows, merger)
                         .thenApply(LoadResult.CODEC::toBytes));
     }

@@ -85,7 +85,7 @@ public final class RestoreOperations {
                             if (!sharesClaims) {
                                 transaction.requireFreeClaims();
                             }
-                            return RowWriter.create(transaction, batch.rows().size())
+                            return RowWriter.create(transaction, batch.rows().size(), context.getMaxMemoryBytes())
                                     .restoreRows(rows, batch.isResumed());
                         })
                         .thenApply(_ -> LoadResult.CODEC.toBytes(LoadResult.EMPTY)));

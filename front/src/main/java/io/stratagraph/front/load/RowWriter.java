@@ -1,12 +1,14 @@
 package io.stratagraph.front.load;
 
 import io.stratagraph.front.transaction.GraphTransaction;
+import io.stratagraph.front.transaction.TransactionLimits;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.protocol.load.LoadBatch;
 import io.stratagraph.protocol.load.LoadResult;
 import io.stratagraph.protocol.load.LoadRow;
@@ -23,13 +25,18 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the elements that rows name, in one round per kind, and writes only what the rows change. */
-record RowWriter(GraphTransaction transaction) {
+record RowWriter(GraphTransaction transaction, long maxUniqueValueCount) {
+    /** The request memory that a front server must have for each claim of a row above the limit of an ordinary write. */
+    private static final int MEMORY_BYTES_PER_CLAIM = 320;
+
     /** A refused batch is split down to single rows. Such a row may be an element that grew over many writes, and so has no size limit. */
-    static RowWriter create(GraphTransaction transaction, int rowCount) {
+    static RowWriter create(GraphTransaction transaction, int rowCount, long maxMemoryBytes) {
         if (rowCount == 1) {
             transaction.waiveSizeLimits();
         }
-        return new RowWriter(transaction);
+        return new RowWriter(
+                transaction,
+                Math.max(TransactionLimits.MAX_READ_CONDITION_COUNT, maxMemoryBytes / MEMORY_BYTES_PER_CLAIM));
     }
 
     /** Creates the absent elements of a load, and adds properties to the others. */
@@ -129,7 +136,25 @@ record RowWriter(GraphTransaction transaction) {
         }
     }
 
+    /** The commit of a single row allocates all its claims before any other limit applies. */
+    private void checkUniqueValueCount(@Nullable VertexRecord stored, VertexRecord vertex) {
+        long valueCount = 0;
+        for (IndexDefinition index : transaction.getSchema().indexes()) {
+            if (index.unique() && index.acceptsLabel(vertex.label())) {
+                int storedCount =
+                        stored == null ? 0 : stored.getValues(index.property()).size();
+                valueCount += Math.max(0, vertex.getValues(index.property()).size() - storedCount);
+            }
+        }
+        if (valueCount > maxUniqueValueCount) {
+            throw StratagraphException.invalidRequest(
+                    "vertex=%s would gain uniqueValueCount=%d, above maxUniqueValueCount=%d; split its values over several rows, or give the front servers a larger heap"
+                            .formatted(vertex.id(), valueCount, maxUniqueValueCount));
+        }
+    }
+
     private void writeVertex(@Nullable VertexRecord stored, VertexRecord vertex) {
+        checkUniqueValueCount(stored, vertex);
         if (stored == null) {
             // If another batch creates the vertex first, the transaction must run again and merge, as it does for a
             // generated id, instead of failing.

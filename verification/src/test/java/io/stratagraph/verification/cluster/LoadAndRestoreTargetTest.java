@@ -110,6 +110,18 @@ class LoadAndRestoreTargetTest {
     }
 
     @Test
+    void refusesARowWithMoreUniqueValuesThanTheHeapCanClaim(@TempDir Path output) throws IOException {
+        target.applySchema("indexes: [{label: account, property: card, type: long, unique: true}]");
+        String values = IntStream.range(0, 700_000).mapToObj(Integer::toString).collect(Collectors.joining(";"));
+        Path file = Files.writeString(output.resolve("cards.csv"), "~id,~label,card:Long[]\na,account," + values);
+
+        CommandResult result = target.runCommand("load", file.toString());
+
+        assertThat(result.errorOutput()).contains("cards.csv:2", "uniqueValueCount=700000", "larger heap");
+        assertThat(target.connect(0).V().count().next()).isZero();
+    }
+
+    @Test
     void loadSkipsAnAdvertisedAddressOfAnotherCluster() throws IOException {
         Path file = Files.writeString(
                 directory.resolve("vertices.csv"),
