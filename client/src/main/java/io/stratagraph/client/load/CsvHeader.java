@@ -39,6 +39,7 @@ final class CsvHeader {
 
     private static final String DEFAULT_EDGE_LABEL = "edge";
     private static final Pattern COLUMN_NAME = Pattern.compile("[\\p{L}_ :()\\[\\]]+");
+    private static final Pattern NUMBER_OR_DATE = Pattern.compile(" *[-+]?\\d[-+\\d.,:/ TZ]*");
     private static final int MAX_CODE_LENGTH = 2;
     private static final Pattern TOTALS_ROW_ID = Pattern.compile(
             "(?iu)(?:(?:grand |sub[- ]?)?totals?|total g[eé]n[eé]ral|totale|totaal|sum|summe|gesamt(?:summe|ergebnis)?) ?:?");
@@ -149,9 +150,12 @@ final class CsvHeader {
                 && !COLUMN_NAME
                         .matcher(Objects.requireNonNullElse(row.fields().get(idPosition), ""))
                         .matches();
+        boolean hasNumber = row.fields().stream()
+                .anyMatch(
+                        field -> field != null && NUMBER_OR_DATE.matcher(field).matches());
         return namePosition == idPosition
                 || 2 * sharedNameCount > names.size()
-                || (!hasId && (sharedNameCount > 1 || idName.length() > MAX_CODE_LENGTH));
+                || (!hasId && (sharedNameCount > 1 || (idName.length() > MAX_CODE_LENGTH && !hasNumber)));
     }
 
     /** Describes each way in which the file may be read differently from what its author intended. */

@@ -431,7 +431,13 @@ class CsvLoaderTest {
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
-            value = {"id | ann,Ann,ID", "email | ann@example.test,Ann,email", "key | ann,Ann,\"key\""})
+            value = {
+                "account | acme,account,10",
+                "user | bob,2026-01-31,user",
+                "id | ann,Ann,ID",
+                "email | ann@example.test,Ann,email",
+                "key | ann,Ann,\"key\""
+            })
     void loadsAValueThatEqualsThePlainNameOfTheIdColumn(String idName, String row) throws Exception {
         useColumnNames(Map.of("~id", idName));
         assertThat(loadFiles((idName + ",name,country\n" + row).getBytes(UTF_8)).vertexRowCount())
