@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Starts simulated nodes with the wrong data directory, metadata list or name. */
 class NodeIdentityTest {
@@ -43,6 +44,23 @@ class NodeIdentityTest {
 
         machine.wipeDisk();
         first.startUntilReady(machine, "storage2");
+    }
+
+    /** A known issue: a directory of release 0.1.0 has no identity file, and nothing else in it names its cluster. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void refusesTheUnnamedDirectoryOfAnotherCluster() {
+        Cluster second = new Cluster("second");
+        SimulatedNode machine = first.crashNode("storage5");
+        machine.restoreDisk(second.crashNode("storage5").captureDisk());
+        simulation.await(machine.start().getDisk().delete("identity"));
+        machine.crash();
+        machine.expectFailure();
+
+        first.startNode(machine, "storage5");
+        simulation.runFor(TIMEOUT);
+
+        assertThat(machine.getFailureMessage()).isPresent();
     }
 
     @Test
