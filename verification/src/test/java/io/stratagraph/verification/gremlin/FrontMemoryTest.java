@@ -132,10 +132,10 @@ class FrontMemoryTest {
         Callable<String> read = () -> http.postScript(FALLBACK_SOURCE + union, "Accept", HttpProbe.PLAIN_JSON)
                 .body();
 
+        assertThat(read.call()).contains("[499]");
         assertThat(threads.invokeAll(Collections.nCopies(20, read)))
                 .map(Future::resultNow)
-                .allMatch(body -> body.contains("[499]") || body.contains("RETRYABLE:"))
-                .anyMatch(body -> body.contains("[499]"));
+                .allMatch(body -> body.contains("[499]") || body.contains("RETRYABLE:"));
     }
 
     @Test
