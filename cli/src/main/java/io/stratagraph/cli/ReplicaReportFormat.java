@@ -32,15 +32,19 @@ final class ReplicaReportFormat {
                                             formatDigests(mismatch.damaged()),
                                             formatDigests(mismatch.intact())));
         }
-        if (!report.mismatches().isEmpty()) {
+        if (!report.mismatches().isEmpty() && report.skippedNodes().isEmpty()) {
             lines.add(formatRemedy(report.nodesToRefill()));
+        }
+        if (!report.nodesToRefill().isEmpty()) {
+            lines.add("Then run `index repair`, since an index may have been built from a damaged replica.");
         }
         return lines;
     }
 
     private static String formatDigests(List<ReplicaReport.Digest> digests) {
         return digests.stream()
-                .map(digest -> "%s (%d records)".formatted(digest.node(), digest.recordCount()))
+                .map(digest -> "%s (%s records)"
+                        .formatted(digest.node(), digest.hasRecordCount() ? digest.recordCount() : "undecodable"))
                 .collect(Collectors.joining(", "));
     }
 

@@ -85,8 +85,11 @@ final class AuditSnapshot {
 
     /** Runs {@code scans} on every partition. A scan reads its next page once the visit of the last has completed. */
     CompletableFuture<?> scanPartitions(List<Read> scans, BiFunction<Read, Records, CompletableFuture<Void>> visitor) {
-        return visitPartitions(
-                partition -> scanReplica(partition.id(), pinned.getPreferredHolder(partition.id()), scans, visitor));
+        return visitPartitions(partition -> {
+            String nodeName = pinned.getPreferredHolder(partition.id());
+            return scanReplica(partition.id(), nodeName, scans, visitor)
+                    .exceptionallyCompose(error -> PinnedSnapshot.convertFailure(nodeName, error));
+        });
     }
 
     /** Visits {@link #CONCURRENT_SCAN_COUNT} partitions at a time. */
@@ -104,7 +107,7 @@ final class AuditSnapshot {
         return pinned.holders().get(partition).contains(nodeName);
     }
 
-    /** Runs {@code scans} in turn on the replica of {@code partition} on {@code nodeName}. */
+    /** Runs {@code scans} in turn on the replica of {@code partition} on {@code nodeName}. A failed call is not converted. */
     CompletableFuture<Void> scanReplica(
             int partition,
             String nodeName,
@@ -156,7 +159,10 @@ final class AuditSnapshot {
             byte @Nullable [] cursor,
             Function<Records, CompletableFuture<Void>> visitor,
             CompletableFuture<Void> result) {
-        sendRead(partition, nodeName, scan, cursor)
+        sendRequest(
+                        nodeName,
+                        new GraphAuditMethods.Request(pinned.id(), partition, scan, cursor),
+                        FIRST_READ_TIMEOUT_NANOS)
                 .thenCompose(page -> visitor.apply(page).thenApply(_ -> page))
                 .whenComplete((page, error) -> {
                     if (error != null) {

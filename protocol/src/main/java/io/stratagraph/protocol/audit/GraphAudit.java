@@ -94,9 +94,26 @@ public final class GraphAudit {
                                 ? CompletableFuture.completedFuture(replicas)
                                 : requireCurrentSchema(snapshot).thenApply(_ -> replicas)))
                 .thenCompose(replicas -> replicas.mismatches().isEmpty()
-                        ? checkInvariants((_, _) -> 0, replicas)
+                        ? checkEqualReplicas(replicas)
                         : CompletableFuture.completedFuture(
                                 new AuditReport(0, 0, differenceCounts, examples, replicas)));
+    }
+
+    /** A replica that was skipped may be the only intact one, so nothing is repaired without it. */
+    private CompletableFuture<AuditReport> checkEqualReplicas(ReplicaReport replicas) {
+        if (!commitsRepairs || replicas.skippedNodes().isEmpty()) {
+            return checkInvariants((_, _) -> 0, replicas);
+        }
+        return new GraphAudit(runtime, view, false, true, timestampSource)
+                .checkEqualReplicas(replicas)
+                .thenApply(report -> {
+                    if (report.hasDifferences()) {
+                        throw StratagraphException.retryable(
+                                "Nothing was repaired, because the replicas on nodes=%s cannot be compared; start or decommission those nodes"
+                                        .formatted(replicas.skippedNodes()));
+                    }
+                    return report;
+                });
     }
 
     /** Each replica deletes the claims of a dropped index at its own time, also from earlier snapshots. */

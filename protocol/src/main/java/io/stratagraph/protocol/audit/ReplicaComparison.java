@@ -12,6 +12,7 @@ import io.stratagraph.protocol.audit.ReplicaReport.Digest;
 import io.stratagraph.protocol.audit.ReplicaReport.Mismatch;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.RpcException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -88,8 +89,10 @@ final class ReplicaComparison {
                 .distinct()
                 .sorted()
                 .toList();
-        boolean canRefill = digestsByPartition.values().stream()
-                .allMatch(digests -> digests.stream().anyMatch(digest -> !damagedNodes.contains(digest.node())));
+        boolean canRefill = skippedNodes.isEmpty()
+                && digestsByPartition.values().stream()
+                        .allMatch(
+                                digests -> digests.stream().anyMatch(digest -> !damagedNodes.contains(digest.node())));
         return new ReplicaReport(
                 digestsByPartition.values().stream().mapToInt(List::size).sum(),
                 mismatches,
@@ -123,6 +126,10 @@ final class ReplicaComparison {
                             partition,
                             node,
                             Futures.unwrap(error).getMessage());
+                    if (Futures.unwrap(error) instanceof RpcException failure
+                            && failure.getKind() == RpcException.Kind.REMOTE_FAILURE) {
+                        return Optional.of(Digest.ofUndecodable(node));
+                    }
                     skippedNodes.add(node);
                     return Optional.empty();
                 });

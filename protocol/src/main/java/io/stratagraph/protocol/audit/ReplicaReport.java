@@ -6,15 +6,23 @@ import java.util.List;
  * The result of a {@link ReplicaComparison}.
  *
  * @param mismatches one for each partition whose replicas differ
- * @param nodesToRefill the nodes with a damaged replica; empty if some partition has no intact replica on another node
- * @param skippedNodes the nodes with a replica that could not be read
+ * @param nodesToRefill the nodes with a damaged replica; empty if a node was skipped, or some partition has no intact replica on another node
+ * @param skippedNodes the nodes with a replica that could not be reached
  */
 public record ReplicaReport(
         int comparedCount, List<Mismatch> mismatches, List<String> nodesToRefill, List<String> skippedNodes) {
-    /** Summarizes the vertices, edge halves and claims of one replica. */
+    /** Summarizes the vertices, edge halves and claims of one replica. {@code recordCount} is -1 if its node cannot decode them. */
     public record Digest(String node, long recordCount, long checksum) {
+        static Digest ofUndecodable(String node) {
+            return new Digest(node, -1, 0);
+        }
+
+        public boolean hasRecordCount() {
+            return recordCount >= 0;
+        }
+
         boolean hasSameContent(Digest other) {
-            return recordCount == other.recordCount && checksum == other.checksum;
+            return hasRecordCount() && recordCount == other.recordCount && checksum == other.checksum;
         }
     }
 

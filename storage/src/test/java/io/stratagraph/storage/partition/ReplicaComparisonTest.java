@@ -1,6 +1,7 @@
 package io.stratagraph.storage.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.KeyPrefixes;
@@ -15,8 +16,10 @@ import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.audit.AuditReport;
 import io.stratagraph.protocol.audit.GraphAudit;
+import io.stratagraph.protocol.audit.GraphAuditMethods;
 import io.stratagraph.protocol.audit.ReplicaReport;
 import io.stratagraph.runtime.KeyValueIterator;
+import io.stratagraph.runtime.RpcException;
 import io.stratagraph.runtime.WriteBatch;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.storage.partition.state.PartitionKeys;
@@ -24,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -132,18 +136,51 @@ class ReplicaComparisonTest {
         assertThat(report.edgeHalfCount()).isEqualTo(2 * VERTEX_COUNT);
     }
 
+    @Test
+    void namesAReplicaWhoseRecordsCannotBeDecoded() {
+        SimulatedNode node = cluster.getOtherNodes(cluster.getLeader(0)).getFirst();
+        // The simulator ends at any other exception of a handler. Callers get each as this one.
+        cluster.getRuntime(node)
+                .getRpc()
+                .register(
+                        GraphAuditMethods.READ,
+                        (_, _) -> CompletableFuture.failedFuture(
+                                new RpcException(RpcException.Kind.REMOTE_FAILURE, "Unknown token")));
+
+        assertThat(verifyGraph().replicas().nodesToRefill()).containsExactly(node.getName());
+    }
+
+    @Test
+    void neitherRepairsNorAdvisesARefillWhileAReplicaIsUnreachable() {
+        deleteFirstKey(cluster.nodes.get(0), 0, VERTEX_SPACE);
+        cluster.nodes.get(2).kill();
+        cluster.runForMillis(3_000);
+        assertThat(verifyGraph().replicas().nodesToRefill()).isEmpty();
+
+        deleteFirstKey(cluster.nodes.get(1), 0, VERTEX_SPACE);
+
+        assertThatThrownBy(
+                        () -> cluster.await(client.submit(() -> GraphAudit.repairGraph(client.runtime, client.view))))
+                .hasMessageContaining("nodes=[storage3]");
+        assertThat(verifyGraph().edgeHalfCount()).isEqualTo(2 * VERTEX_COUNT);
+    }
+
     private AuditReport verifyGraph() {
         return cluster.await(client.submit(() -> GraphAudit.verifyGraph(client.runtime, client.view)));
     }
 
     private void deleteFirstKey(SimulatedNode node, int partition, byte space) {
+        cluster.getStore(node).write(new WriteBatch().delete(findFirstKey(node, partition, space)));
+    }
+
+    private byte[] findFirstKey(SimulatedNode node, int partition, byte space) {
         byte[] partitionPrefix = new PartitionKeys(partition).getPrefix();
         byte[] prefix = Arrays.copyOf(partitionPrefix, partitionPrefix.length + 2);
         prefix[prefix.length - 2] = GRAPH_SECTION;
         prefix[prefix.length - 1] = space;
         try (KeyValueIterator entries = cluster.getStore(node).scan(prefix, KeyPrefixes.getPrefixEnd(prefix))) {
             assertThat(entries.next()).isTrue();
-            cluster.getStore(node).write(new WriteBatch().delete(entries.getKey()));
+            return entries.getKey();
         }
     }
 }

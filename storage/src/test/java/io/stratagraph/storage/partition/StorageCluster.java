@@ -83,7 +83,11 @@ final class StorageCluster {
     }
 
     KeyValueStore getStore(SimulatedNode node) {
-        return processes.get(node.getName()).runtime.openStore("state");
+        return getRuntime(node).openStore("state");
+    }
+
+    NodeRuntime getRuntime(SimulatedNode node) {
+        return processes.get(node.getName()).runtime;
     }
 
     StorageClient addClient() {
