@@ -48,6 +48,9 @@ public final class CommitCoordinator {
     /** Larger transactions bypass the {@link PrepareWindow}s. They are few, and a leader limits them by their bytes. */
     private static final int MAX_SMALL_MUTATION_COUNT = 256;
 
+    /** The remaining time divided by this is reserved for a fence, which needs a replication round as a prepare does. */
+    private static final int FENCE_TIME_DIVISOR = 4;
+
     private static final long MAX_FENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long INTENTS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final CompletableFuture<List<IntentBatch>> NO_INTENTS = CompletableFuture.completedFuture(List.of());
@@ -89,7 +92,7 @@ public final class CommitCoordinator {
 
     private CompletableFuture<CommitResult> commitWithinWindows(CommitRequest request, long waitDeadlineNanos) {
         long nowNanos = loop.getNanos();
-        if (request.deadlineNanos() - nowNanos <= latency.estimateUpperBoundNanos(nowNanos)) {
+        if (request.deadlineNanos() - nowNanos <= latency.estimateUpperBoundNanos(nowNanos, FENCE_TIME_DIVISOR)) {
             // A refusal is final, whereas a prepare without a response by the deadline has an unknown outcome.
             return refuseCommit("Too little of the request's timeout is left to commit it");
         }
@@ -217,7 +220,7 @@ public final class CommitCoordinator {
                     ((byteCount - BASE_DELAY_BYTES) / BYTES_PER_DELAY_MILLI));
             long attemptTimeoutNanos = BASE_PREPARE_TIMEOUT_NANOS + TimeUnit.MILLISECONDS.toNanos(sizeDelayMillis);
             long remainingNanos = request.deadlineNanos() - startNanos;
-            long fenceNanos = Math.min(MAX_FENCE_NANOS, remainingNanos / 4);
+            long fenceNanos = Math.min(MAX_FENCE_NANOS, remainingNanos / FENCE_TIME_DIVISOR);
             int recoveryDelayMillis = BASE_RECOVERY_DELAY_MILLIS + sizeDelayMillis;
             // The other participants hold their locks meanwhile, so waiting ends well before they start recovery.
             int maxWaitMillis =

@@ -21,9 +21,9 @@ final class CommitLatency {
         lastSampleNanos = endNanos;
     }
 
-    long estimateUpperBoundNanos(long nowNanos) {
+    long estimateUpperBoundNanos(long nowNanos, int roundCount) {
         return nowNanos - lastSampleNanos > MAX_SAMPLE_AGE_NANOS
                 ? 0
-                : Math.min(meanNanos + 4 * deviationNanos, MAX_ESTIMATE_NANOS);
+                : Math.min(roundCount * (meanNanos + 4 * deviationNanos), MAX_ESTIMATE_NANOS);
     }
 }
