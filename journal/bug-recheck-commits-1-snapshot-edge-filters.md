@@ -5,8 +5,10 @@
   `status='ok'` was `RETRYABLE` until its timeout at a busy seller.
 - **Cause:** The read counted as the look-up of an upsert if the new edge was within its bounds. Only equalities and inequalities with
   small operands give bounds, so any new edge was.
-- **Fix:** `ReadSet` keeps the filters of each such read, and the new edge must pass them too.
+- **Fix:** `ReadSet` keeps the filters of each such read, and the new edge must pass them too. That left `outside()` starving, which
+  storage does not evaluate, so the executor also passes on the disjunctions that follow the read.
 - **Cost:** Up to 64 filter lists per condition are kept until the commit; above that, the bounds alone decide. A read that the new edge
-  does pass is still validated by its bounds.
+  does pass is still validated by its bounds. Other filters that only the front server evaluates, such as `containing()`, count as passed,
+  and so do disjunctions on the fallback path or in a request of `g.tx()` that only reads.
 - **Tests:** `CheckThenWriteTest.snapshotChecksAreNotValidatedIfTheAddedEdgeFailsTheirFilters`, which fails without the fix, and
-  `snapshotLookupOfTheAddedEdgeIsValidatedAfterOtherChecks`.
+  `snapshotLookupOfTheAddedEdgeIsValidatedAfterOtherChecks`; `SnapshotEdgeCheckTest` for disjunctions.

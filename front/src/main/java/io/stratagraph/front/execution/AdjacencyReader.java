@@ -9,6 +9,7 @@ import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.Disjunction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -130,6 +131,13 @@ final class AdjacencyReader {
             }
         }
         return startRead(ids, query);
+    }
+
+    /** Reads edges of which later steps keep only those that meet {@code disjunctions}. Other steps must register their own read, so it is not cached. */
+    CompletableFuture<List<Page<Object>>> readCandidates(
+            List<ElementId> ids, AdjacencyQuery query, List<Disjunction> disjunctions) {
+        return reader.readEdges(ids, query, disjunctions)
+                .thenApply(pages -> convertPages(pages, query.direction().getOpposite()));
     }
 
     /** Neighbors stay ids, as in a batch. */

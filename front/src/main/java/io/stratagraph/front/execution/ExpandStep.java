@@ -80,6 +80,13 @@ final class ExpandStep implements WindowOperator.Step {
             return countEdges(window, ids);
         }
         Bound bound = node.bound();
+        if (bound == null
+                && !node.disjunctions().isEmpty()
+                && node.getQuery().output() == Output.EDGES
+                && !node.includesTies()
+                && scope.context.transaction.getReader().hasSnapshotIsolation()) {
+            return openLists(window, query -> adjacency.readCandidates(ids, query, node.disjunctions()));
+        }
         if (bound == null) {
             return openLists(
                     window,

@@ -84,7 +84,12 @@ public sealed interface PlanNode {
     record Expand(
             List<AdjacencyQuery> queries,
             boolean includesTies,
-            @Nullable Bound bound) implements PlanNode {
+            @Nullable Bound bound,
+            List<Disjunction> disjunctions) implements PlanNode {
+        public Expand(List<AdjacencyQuery> queries, boolean includesTies, @Nullable Bound bound) {
+            this(queries, includesTies, bound, List.of());
+        }
+
         public AdjacencyQuery getQuery() {
             return queries.getFirst();
         }

@@ -51,6 +51,10 @@ public final class GraphReader {
         this.reads = state != null && registersReads ? state.reads() : null;
     }
 
+    public boolean hasSnapshotIsolation() {
+        return reads != null && reads.getIsolation() == Isolation.SNAPSHOT;
+    }
+
     /** Returns each vertex, or null if it is absent or does not match. {@code query} must return records. */
     public CompletableFuture<List<@Nullable VertexRecord>> readVertices(List<ElementId> ids, VertexQuery query) {
         if (state == null) {
@@ -81,12 +85,18 @@ public final class GraphReader {
 
     /** Returns the first page of edges at each vertex. The output of {@code query} must be {@code EDGES}. */
     public CompletableFuture<List<Page<EdgeRecord>>> readEdges(List<ElementId> ids, AdjacencyQuery query) {
+        return readEdges(ids, query, List.of());
+    }
+
+    /** Like the other overload, for a caller that discards the edges that fail one of {@code disjunctions}. */
+    public CompletableFuture<List<Page<EdgeRecord>>> readEdges(
+            List<ElementId> ids, AdjacencyQuery query, List<Disjunction> disjunctions) {
         if (state == null) {
             return snapshot.readEdges(ids, query);
         }
         return new EdgeOverlay(state).readEdges(ids, query).thenApply(pages -> {
             for (int index = 0; reads != null && index < pages.size(); index++) {
-                reads.addEdgesRead(ids.get(index), query, pages.get(index));
+                reads.addEdgesRead(ids.get(index), query, disjunctions, pages.get(index));
             }
             return pages;
         });
@@ -122,7 +132,7 @@ public final class GraphReader {
                 ? result
                 : result.thenApply(counts -> {
                     for (int index = 0; index < counts.length; index++) {
-                        readSet.addListRead(ids.get(index), query, null, counts[index] == 0);
+                        readSet.addListRead(ids.get(index), query, List.of(), null, counts[index] == 0);
                     }
                     return counts;
                 });

@@ -74,7 +74,7 @@ public final class GraphTransaction {
     /** Like {@link #registerRead}, for the result of {@code query} at {@code vertex}. {@code isEmpty} is false if it is known to have an edge. */
     public void registerListRead(ElementId vertex, AdjacencyQuery query, boolean isEmpty) {
         if (state != null) {
-            state.reads().addListRead(vertex, query, null, isEmpty);
+            state.reads().addListRead(vertex, query, List.of(), null, isEmpty);
         }
     }
 

@@ -10,6 +10,7 @@ import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.Disjunction;
 import io.stratagraph.model.query.EdgeRanges;
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
@@ -51,7 +52,7 @@ final class ReadSet {
     private final Set<ReadCondition> snapshotReads = new LinkedHashSet<>();
 
     /** The filters of the queries behind each of the {@link #snapshotReads} of edges, whose bounds may accept more edges. */
-    private final Map<ReadCondition, List<List<PropertyFilter>>> snapshotFilters = new HashMap<>();
+    private final Map<ReadCondition, List<Disjunction.Alternative>> snapshotFilters = new HashMap<>();
 
     /** The vertices of which a query has read all properties, with the strictest isolation of those reads. */
     private final Map<ElementId, Isolation> wholeReads = new HashMap<>();
@@ -164,23 +165,33 @@ final class ReadSet {
     /**
      * Adds what the result of {@code query} at {@code vertex} depends on.
      *
+     * @param disjunctions the caller discards the edges that fail one of them
      * @param lastEdge the edge with which the result reached the limit, or null
      * @param isEmpty false if the result is known to have an edge
      */
-    void addListRead(ElementId vertex, AdjacencyQuery query, @Nullable EdgeRecord lastEdge, boolean isEmpty) {
+    void addListRead(
+            ElementId vertex,
+            AdjacencyQuery query,
+            List<Disjunction> disjunctions,
+            @Nullable EdgeRecord lastEdge,
+            boolean isEmpty) {
         if (isolation == Isolation.SNAPSHOT && mayPrecedeAddition(query, isEmpty)) {
-            query.forEachReadCondition(vertex, lastEdge, read -> addSnapshotListRead(read, query.filters()));
+            Disjunction.Alternative filters = new Disjunction.Alternative(List.of(), query.filters(), disjunctions);
+            query.forEachReadCondition(vertex, lastEdge, read -> addSnapshotListRead(read, filters));
             checkConditionCount();
         } else {
             query.forEachReadCondition(vertex, lastEdge, this::addQueryRead);
         }
     }
 
-    private void addSnapshotListRead(ReadCondition read, List<PropertyFilter> filters) {
+    private void addSnapshotListRead(ReadCondition read, Disjunction.Alternative filters) {
         snapshotReads.add(read);
-        List<List<PropertyFilter>> filterLists = snapshotFilters.computeIfAbsent(read, _ -> new ArrayList<>(1));
+        List<Disjunction.Alternative> filterLists = snapshotFilters.computeIfAbsent(read, _ -> new ArrayList<>(1));
         if (filterLists.size() <= MAX_FILTER_LIST_COUNT && !filterLists.contains(filters)) {
-            filterLists.add(filterLists.size() < MAX_FILTER_LIST_COUNT ? filters : List.of());
+            filterLists.add(
+                    filterLists.size() < MAX_FILTER_LIST_COUNT
+                            ? filters
+                            : new Disjunction.Alternative(List.of(), List.of(), List.of()));
         }
     }
 
@@ -198,11 +209,11 @@ final class ReadSet {
     }
 
     /** Adds what the query's {@code result} at {@code vertex} depends on. No edge after a reached limit can change it. */
-    void addEdgesRead(ElementId vertex, AdjacencyQuery query, Page<EdgeRecord> result) {
+    void addEdgesRead(ElementId vertex, AdjacencyQuery query, List<Disjunction> disjunctions, Page<EdgeRecord> result) {
         List<EdgeRecord> edges = result.items();
         // The transaction may have changed the order value of an edge after storage selected it.
         boolean endsAtLimit = !edges.isEmpty() && edges.size() >= query.limit() && !isReplaced(edges.getLast());
-        addListRead(vertex, query, endsAtLimit ? edges.getLast() : null, edges.isEmpty());
+        addListRead(vertex, query, disjunctions, endsAtLimit ? edges.getLast() : null, edges.isEmpty());
     }
 
     /** Returns the condition that covers the half of {@code edge} in {@code direction}, and its parallel edges. */
@@ -266,8 +277,7 @@ final class ReadSet {
     }
 
     private boolean passesFilters(ReadCondition read, EdgeRecord edge) {
-        return Objects.requireNonNull(snapshotFilters.get(read)).stream()
-                .anyMatch(filters -> filters.stream().allMatch(filter -> filter.test(edge)));
+        return Objects.requireNonNull(snapshotFilters.get(read)).stream().anyMatch(filters -> filters.testEdge(edge));
     }
 
     /** Looks the conditions up by edge, because a vertex may have many of both. */

@@ -9,6 +9,7 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.AdjacencyQuery.Output;
+import io.stratagraph.model.query.Disjunction;
 import io.stratagraph.model.query.PropertyOrder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,9 @@ final class ExpansionDraft {
     @Nullable
     Bound bound;
 
+    /** What later filters require of the edges. Snapshot isolation tests added edges against them. */
+    List<Disjunction> disjunctions;
+
     ExpansionDraft(Expand expand) {
         AdjacencyQuery query = expand.getQuery();
         directions = expand.queries().size() > 1
@@ -52,6 +56,7 @@ final class ExpansionDraft {
         keys = query.propertyKeys();
         includesTies = expand.includesTies();
         bound = expand.bound();
+        disjunctions = expand.disjunctions();
     }
 
     void restrictLimit(long maxCount) {
@@ -68,7 +73,7 @@ final class ExpansionDraft {
         AdjacencyQuery first = createQuery(directions.getFirst());
         List<AdjacencyQuery> queries =
                 directions.size() == 1 ? List.of(first) : List.of(first, createQuery(directions.getLast()));
-        return new Expand(queries, includesTies, bound);
+        return new Expand(queries, includesTies, bound, disjunctions);
     }
 
     private AdjacencyQuery createQuery(Direction direction) {

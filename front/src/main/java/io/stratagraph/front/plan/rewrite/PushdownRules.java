@@ -147,6 +147,11 @@ public final class PushdownRules {
         if (draft.limit == AdjacencyQuery.NO_LIMIT) {
             if (draft.output == Output.EDGES) {
                 draft.filter = takeFilters(next, draft.filter, false);
+                if (query.isMutating()) {
+                    draft.disjunctions = DisjunctionRules.findDisjunctions(plan.subList(next, plan.size()).stream()
+                            .takeWhile(this::isInRun)
+                            .toList());
+                }
             }
             draft.neighbor = draft.neighbor == null ? takeNeighbor(draft, next) : draft.neighbor;
             planOrder(draft, next, hasSingleInput && expand.queries().size() == 1);

@@ -1,0 +1,40 @@
+package io.stratagraph.verification.transaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.front.transaction.GraphTransaction;
+import io.stratagraph.front.transaction.Isolation;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A snapshot write checks edges with a disjunction, and adds an edge after a concurrent write has added one. */
+class SnapshotEdgeCheckTest {
+    private final ScriptRunner runner = new ScriptRunner(3);
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            has('time', outside(1, 1000)) | true
+            has('time', outside(1, 4)) | false
+            or(has('disputed'), has('time', gt(9))) | true
+            or(has('disputed'), has('time', gt(4))) | false
+            or(has('time', gt(9)), hasNot('disputed')) | false
+            not(has('time', outside(1, 1000))) | false
+            not(or(has('disputed'), has('time', gt(9)))) | false
+            where(outV().has('value', outside(3, 1000))) | false
+            """)
+    void commitsOnlyIfTheAddedEdgeFailsTheCheck(String check, boolean commits) {
+        GraphTransaction transaction = runner.front.beginTransaction();
+        transaction.setIsolation(Isolation.SNAPSHOT);
+        String script =
+                "g.with('isolation', 'snapshot').V(0).not(inE('paid').%s).addE('paid').from(V(1)).property('time', 5)"
+                        .formatted(check);
+        assertThat(runner.front
+                        .run(() -> runner.startScript(transaction, script))
+                        .results())
+                .hasSize(1);
+
+        runner.commitWrites(other -> other.addEdge(ScriptRunner.createEdge(2, 0, 5)));
+
+        assertThat(runner.front.tryCommit(transaction)).isEqualTo(commits);
+    }
+}
