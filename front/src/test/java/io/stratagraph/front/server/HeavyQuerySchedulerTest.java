@@ -130,7 +130,8 @@ class HeavyQuerySchedulerTest {
 
         simulation.runFor(Duration.ofSeconds(5));
         long bytesPerSecond = HeavyQueryScheduler.MAX_GROWTH_BYTES_PER_SECOND;
-        assertThat(pool.getReservedBytes()).isBetween(5 * bytesPerSecond, 7 * bytesPerSecond);
+        // The rate limit allows a burst of one time slice, and charges a task only after it has run.
+        assertThat(pool.getReservedBytes()).isBetween(5 * bytesPerSecond, 6 * bytesPerSecond + 2 * 100_000);
 
         shortRequests.cancel();
         simulation.runFor(Duration.ofSeconds(1));

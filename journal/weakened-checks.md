@@ -1,0 +1,58 @@
+# Review of changed and loosened tests
+
+An independent model that wrote none of the changes reviewed them at 40dbde0b. "Ran" means that it ran the test, and "read" that it only read the
+code. It ran no cluster test, fault scenario or deliberate bug. Its only change is the tighter bound in `HeavyQuerySchedulerTest`.
+
+## Tests that lost lines since 0.2.0
+
+No test file or deliberate bug was deleted.
+
+| Test | Verdict | How |
+| --- | --- | --- |
+| `ExpiryPredicatesTest`, `ExpiryTest` | Follow the new rule that a number which is no plausible time never expires, and assert both sides of it | Ran the first |
+| `ConcurrentUpsertTest` | Stricter. The replaced test required a history that is not serializable | Read |
+| `TransactionSessionTest` | As strict. Python's failed commit must now raise, and a new row keeps the case of an unidentified client | Read |
+| `WireFormatTest` | As strict for the request id, which now comes from the header | Read |
+| `RecoveryTraceTest` | As strict. It gives the consent that old disks now need, and a new test requires the refusal before it | Read |
+| The simulator's `OperatorClient` | **Slightly weaker.** It repeats its consent until the first read after a lost majority, so a needless second request for consent passes. The checks of the data and the timeouts are unchanged | Read |
+| `skip-upsert-claim-write.patch` | Same bug. `PhantomTest` must catch it instead of random seeds, because validated searches mask it after finalization | Ran `PhantomTest` without the patch |
+| `exclude-range-bounds.patch` | Same bug in moved code | Read |
+| `ReadRoutingTest` | Stricter | Ran |
+| `DifferentialTest`, `StoredDataTest`, `SchemaFileTest`, `FrontHealthTest`, `FaultRunTest`, `FaultRunCommand`, `NodeWireFormatTest`, `GraphChecker`, `RecordedTransaction`, `SlowRebuild`, `ClusterUnderTest` | Stricter | Read |
+| `RollingUpgradeTest` | As strict, with the next feature version | Read |
+| All others | As strict: new signatures, wider visibility, added cases or extracted methods | Read |
+
+Three checks that were added after 0.2.0 were changed again. All were only read.
+
+| Commit | Test | Verdict |
+| --- | --- | --- |
+| 0bb07c71 | `query-results.txt` | **Weaker.** The `EUR` and `USD` row compares properties instead of their ids. The ids collide again, as the [cost of keeping those of 0.2.0](bug-recheck-queries-4-upgrade-changes-property-ids.md) |
+| 2ce6e6b2 | `query-results.txt` | Two rows were removed and one changed, which the commit message omits. A row with `out('paid')` and `fillsTheLimitOfAnIndexSearchWhoseHitsAWriteDisqualifies` cover the same query shapes |
+| 6ea2c27a | `FrontMemoryTest` | **Weaker under concurrency.** All 20 concurrent wide unions may time out; a single one must complete |
+
+## Checks that were loosened before 0.2.0
+
+| Commit | Check | Verdict | How |
+| --- | --- | --- | --- |
+| 2e039e06 | `SlowRebuild` | Restored: 2 Mbit/s from the start. This review does not show that it passes | Read |
+| b9917fdf | `FrontMemoryTest`, `simplePath()` | Restored | Read |
+| b9917fdf, 273e457b | `FrontMemoryTest`, wide union | No weakening: 500 branches is a documented limit, tested from both sides | Read |
+| bdc4758c | `PaymentChecker` | Restored: an expired payment must have been written, and appear once | Ran `AnswerCheckerTest` |
+| 8aea4c6b, 6b4d9ce0 | Warm-up | Restored in fault runs. **Still weakened** in `TestCluster` and `ClusterUnderTest.upgradeNodes`, which skip it | Read |
+| 518c504d | `FrontHealthTest`, cold front server | Restored | Read |
+| 07574880, bec7778b | `FrontHealthTest`, warm-up requests | Restored; `WarmUpTest` now requires zero errors | Read |
+| ff68e389 | `DifferentialTest`, resends | Restored | Read |
+| 508b644d | `IndexTraceTest` | No weakening of the rule under test. Without the wait, the replica under test is still exact, and the other one's audit ends with `RETRYABLE` | Ran without the wait |
+| fd43e449 | `MembershipFaults` | **Still weakened.** The last `--metadata` voter is never replaced, since a restarted front server could not find the cluster | Read |
+| 0618bbe4 | `StressGraph` | Restored | Read |
+| ee492543 | `HeavyQuerySchedulerTest`, growth | Replaced by a narrower range: 40 MiB to 48 MiB plus two tasks. The old upper bound fails by 168,352 bytes. At 500 requests/s the lane is in the documented tier of 8 MiB/s | Ran both |
+| 0d20c00f | `HeavyQuerySchedulerTest`, pacing | **Still weakened,** by design: moderate queries on a mixed lane are not paced | Ran the current test |
+| 8c959e30 | `ReadGenerator`, `FlowGenerator` | Replaced by `OperandGenerator.followSimplePaths`: two labels and no loop bound, though among 10 vertices | Read |
+| 7f84446a | `ReadRoutingTest` | Restored: 3 s for 60 ms. The case of 420 ms always had 5 s | Ran |
+| eab7cffa | `CongestedPartitionTest` | **Still weakened, and it hides a collapse.** With the old workload, 61 of 3,000 commits succeed where 1,000 must; 1,519 are refused as overloaded, 889 as unavailable, and 531 end unknown. Recoveries still start 12 s after the load ends. The cause was not investigated | Ran the old test |
+| 4ccbd1ac | `SupernodeTest` | **Still weakened,** in cost only. A cold read takes 281 to 288 store accesses against the old 148, because it caches 256 entries instead of 128 | Ran the old bound |
+| 02278513 | `CanonicalForm` | Replaced for stored values by `returnsValuesInTheirWrittenRepresentation`. **Still weakened** for values that random queries compute | Read |
+| 02278513, e88d60b1 | `g_V_shortestpath`, `ScriptGrammarTest` | No weakening: intended deviations. TinkerGraph also returns 30 paths without `PathRetractionStrategy` | Read |
+| 85673b90 | `GherkinTest` | No weakening: the lower count is for the added GraphSON run, and GraphBinary excludes no further tag | Read |
+| 160200e1 | `ExamplesTest` | **Still weakened** in size only: 1,000 payments instead of 1,500 | Read |
+| a45d1392, 54f67b36, 3bc258ed | `RandomFaultsTest`, `LossyAccounts`, `DataLossConsentTest` | Restored before 0.2.0 by 53eef0c5, 6d308eae and 97100632, according to an earlier review | Not checked again |
