@@ -6,6 +6,7 @@ import io.stratagraph.raft.SimulatedRaftCluster.Member;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.simulation.Simulation;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -100,6 +101,17 @@ class ReplicaReadinessTest {
 
         assertThat(follower.stateMachines[0].getAppliedIndex())
                 .isEqualTo(cluster.waitForLeader(0).stateMachines[0].getAppliedIndex());
+    }
+
+    @Test
+    void replicaThatHearsNoLeaderIsNotReady() {
+        simulation.getNetwork().partition(List.of(follower.node), List.of(cluster.waitForLeader(0).node));
+        simulation.runFor(Duration.ofSeconds(4));
+        assertThat(hasFollowerRejoined()).isFalse();
+
+        simulation.getNetwork().heal();
+        assertThat(simulation.tryRunUntil(this::hasFollowerRejoined, Duration.ofSeconds(5)))
+                .isTrue();
     }
 
     private boolean hasFollowerRejoined() {

@@ -73,6 +73,10 @@ public final class Replica {
 
     private boolean isInstallingSnapshot;
     private boolean isDiscardingState;
+
+    /** A leader that this replica does not hear may be committing entries. */
+    private long leaderlessTicks;
+
     private boolean isSoleVoterAllowed;
 
     public Replica(
@@ -323,7 +327,8 @@ public final class Replica {
     }
 
     private void measureLag() {
-        if (!isActiveWithState()) {
+        leaderlessTicks = getLeaderName() == null ? leaderlessTicks + 1 : 0;
+        if (!isActiveWithState() || leaderlessTicks > Timing.MAX_STORE_LAG_TICKS) {
             storeLag.reset();
             applyLag.reset();
         } else if (leader != null || follower != null) {
