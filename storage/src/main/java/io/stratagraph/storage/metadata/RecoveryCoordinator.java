@@ -11,6 +11,7 @@ import io.stratagraph.protocol.cluster.RecoveryMethods;
 import io.stratagraph.protocol.cluster.RecoveryMethods.Report;
 import io.stratagraph.protocol.cluster.RecoveryMethods.Status;
 import io.stratagraph.protocol.cluster.RecoveryMethods.Step;
+import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
@@ -44,6 +45,11 @@ final class RecoveryCoordinator {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryCoordinator.class);
     private static final long STORED_MAP_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long LOSS_CHECK_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** The time in which participants resolve the transactions of which all of them have a record. */
+    private static final long RESOLUTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private static final long STEP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final long POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -101,7 +107,7 @@ final class RecoveryCoordinator {
         if (!isRunning) {
             LOG.info("Partition={} has restarted and waits for a new recovery epoch", partition);
         }
-        lossConsent.cancelWait("Partition=%d has restarted".formatted(partition));
+
         startRecovery();
     }
 
@@ -136,8 +142,7 @@ final class RecoveryCoordinator {
         long startNanos = loop.getNanos();
         adoptStoredMaps()
                 .thenCompose(_ -> getTimestamp())
-                .thenCompose(_ -> callAllPartitions(
-                        partition -> callPartition(partition, null, loop.getNanos() + PROBE_TIMEOUT_NANOS)))
+                .thenCompose(_ -> probePartitions())
                 .thenCompose(
                         reports -> isServing(reports) ? CompletableFuture.completedFuture(null) : runEpoch(reports))
                 .thenRun(lossConsent::endCheck)
@@ -177,8 +182,12 @@ final class RecoveryCoordinator {
         return adoptStoredMaps()
                 .thenCompose(_ -> mapUpdater.apply(map -> RecoveryRules.placeVoters(map, probes)))
                 .thenCompose(_ -> setPhase(epoch, Recovery.Phase.CHECKING))
-                .thenCompose(_ -> advancePartitions(epoch, Status.SUSPENDED, 0))
-                .thenCompose(reports -> waitForConsent(reports).thenApply(_ -> reports))
+                .thenCompose(_ -> checkBeforeFences(loop.getNanos() + RESOLUTION_TIMEOUT_NANOS))
+                .thenCompose(isAccepted -> advancePartitions(epoch, Status.SUSPENDED, 0)
+                        .thenCompose(reports -> isAccepted
+                                ? CompletableFuture.completedFuture(reports)
+                                : waitForConsent(reports, RecoveryRules::findUnacceptedLosses)
+                                        .thenApply(_ -> reports)))
                 .thenCompose(reports -> mapUpdater
                         .apply(map -> RecoveryRules.adoptNewestSchema(map, reports))
                         .thenCompose(_ -> view.advancePast(reports.stream()
@@ -189,14 +198,45 @@ final class RecoveryCoordinator {
                 .thenCompose(_ -> setPhase(epoch, Recovery.Phase.SERVING));
     }
 
-    /** Before feature version 3, a front server may run a release that cannot pass on the consent. */
-    private CompletableFuture<Void> waitForConsent(List<Report> reports) {
-        List<Integer> partitions = RecoveryRules.findUnacceptedLosses(reports);
+    private CompletableFuture<List<Report>> probePartitions() {
+        return callAllPartitions(partition -> callPartition(partition, null, loop.getNanos() + PROBE_TIMEOUT_NANOS));
+    }
+
+    /**
+     * A suspended partition aborts the transactions that it lacks, so a loss must be accepted before that. Until {@code deadlineNanos},
+     * a difference may come from a transaction that is still being resolved. Returns whether a loss was accepted.
+     */
+    private CompletableFuture<Boolean> checkBeforeFences(long deadlineNanos) {
+        return probePartitions()
+                .thenCompose(reports ->
+                        !RecoveryRules.findLossesOfRestartedPartitions(reports).isEmpty()
+                                        && loop.getNanos() - deadlineNanos < 0
+                                ? loop.delay(RETRY_DELAY_NANOS).thenCompose(_ -> checkBeforeFences(deadlineNanos))
+                                : waitForConsent(reports, RecoveryRules::findLossesOfRestartedPartitions));
+    }
+
+    /**
+     * Returns whether a loss was accepted, and fails if {@code lossFinder} later names other partitions. Before feature version 3, a front server may run a release that cannot pass on the consent.
+     */
+    private CompletableFuture<Boolean> waitForConsent(
+            List<Report> reports, Function<List<Report>, List<Integer>> lossFinder) {
+        List<Integer> partitions = lossFinder.apply(reports);
         if (partitions.isEmpty() || !mapSupplier.get().featureVersion().includes(FeatureVersion.SEARCH_VALIDATION)) {
-            return CompletableFuture.completedFuture(null);
+            return CompletableFuture.completedFuture(false);
         }
         LOG.warn("Partitions={} have lost commits, and wait for `cluster recover --accept-data-loss`", partitions);
-        return lossConsent.waitForConsent(partitions);
+        CompletableFuture<Void> consent = lossConsent.waitForConsent(partitions);
+        Cancellable timer = loop.scheduleRepeating(
+                LOSS_CHECK_PERIOD_NANOS,
+                () -> probePartitions().whenComplete((current, error) -> {
+                    if (!consent.isDone()
+                            && (isClosed
+                                    || error != null
+                                    || !lossFinder.apply(current).equals(partitions))) {
+                        lossConsent.cancelWait("The partitions have changed since their comparison");
+                    }
+                }));
+        return consent.whenComplete((_, _) -> timer.cancel()).thenApply(_ -> true);
     }
 
     private CompletableFuture<Void> repairIfDamaged(long epoch, long timestamp, List<Report> reports) {

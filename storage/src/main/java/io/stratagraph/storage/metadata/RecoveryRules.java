@@ -8,11 +8,13 @@ import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.protocol.cluster.NodeStatus;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
 import io.stratagraph.protocol.cluster.Recovery;
+import io.stratagraph.protocol.cluster.RecoveryMethods;
 import io.stratagraph.protocol.cluster.RecoveryMethods.Report;
 import io.stratagraph.raft.UnanimousElection;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -124,13 +126,25 @@ final class RecoveryRules {
      * while only some partitions have begun to count, or have finished a repair.
      */
     static List<Integer> findUnacceptedLosses(List<Report> reports) {
+        return findLosses(reports, _ -> true);
+    }
+
+    /** Like {@link #findUnacceptedLosses}, while the partitions that have not restarted still commit with each other. */
+    static List<Integer> findLossesOfRestartedPartitions(List<Report> reports) {
+        return findLosses(reports, partition -> reports.get(partition).status() == RecoveryMethods.Status.RESTARTED);
+    }
+
+    /** Compares the pairs of partitions of which one passes {@code filter}. */
+    private static List<Integer> findLosses(List<Report> reports, IntPredicate filter) {
         List<Integer> comparable = IntStream.range(0, reports.size())
                 .filter(partition -> !reports.get(partition).needsRepair()
                         && reports.get(partition).commitDigests().length > 0)
                 .boxed()
                 .toList();
         return comparable.stream()
-                .filter(partition -> comparable.stream().anyMatch(other -> lacksCommit(reports, partition, other)))
+                .filter(partition -> comparable.stream()
+                        .anyMatch(other -> (filter.test(partition) || filter.test(other))
+                                && lacksCommit(reports, partition, other)))
                 .toList();
     }
 

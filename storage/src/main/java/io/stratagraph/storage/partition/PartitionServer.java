@@ -51,7 +51,7 @@ final class PartitionServer {
         rpc.register(TransactionMethods.PREPARE, this::prepare);
         rpc.register(
                 TransactionMethods.FENCE,
-                (_, request) -> callLeader(request.partition(), leader -> leader.prepares.fence(request.key())));
+                (_, request) -> callLeader(request.partition(), leader -> leader.fenceTransaction(request.key())));
         rpc.registerOneWay(TransactionMethods.RESOLVE, (_, request) -> resolve(request));
         rpc.register(
                 TransactionMethods.RESOLVE_WITH_INTENTS,

@@ -431,6 +431,31 @@ class RecoveryTraceTest {
         assertThat(client.find("value0")).containsExactly(0L);
     }
 
+    @Test
+    void oldDiskAbortsNoAcknowledgedWriteBeforeTheConsent() {
+        ElementId intact = addVertex(0, KEY, "a");
+        EdgeRecord edge = createEdge(intact, addVertex(1, KEY, "b"));
+        List<SimulatedNode.DiskImage> currentDisks = new ArrayList<>();
+        restoreOldDisk(storage2, () -> {
+            addVertex(1, EMAIL, allocateEmail(0));
+            cluster.runForSeconds(1);
+            cluster.hold(
+                    TransactionMethods.RESOLVE, message -> message.getSource().equals(front.node));
+            front.write(transaction -> transaction.addEdge(edge));
+            currentDisks.add(storage2.captureDisk());
+        });
+        cluster.runForSeconds(90);
+        assertThat(pollRecovery(List.of()).listLostPartitions()).containsExactly(1);
+
+        storage2.crash();
+        storage2.restoreDisk(currentDisks.getFirst());
+        cluster.startStorageNode(storage2);
+        cluster.runForSeconds(10);
+
+        assertThat(readEdges(intact, Direction.OUT)).containsExactly(edge);
+        assertNoDifference();
+    }
+
     /** Like {@link #restoreOldDisk}, and accepts the loss if the cluster finds one. */
     private void loseWrites(SimulatedNode node, Runnable writes) {
         restoreOldDisk(node, writes);

@@ -1,6 +1,8 @@
 package io.stratagraph.storage.partition.leader;
 
 import io.stratagraph.protocol.cluster.RecoveryMethods;
+import io.stratagraph.protocol.transaction.TransactionKey;
+import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.storage.partition.read.ReadService;
 import io.stratagraph.storage.partition.state.Command;
@@ -8,6 +10,7 @@ import io.stratagraph.storage.partition.state.PartitionContext;
 import io.stratagraph.storage.partition.state.PartitionState;
 import io.stratagraph.storage.partition.state.TimestampSamples;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,6 +97,17 @@ public final class PartitionLeader {
         }
     }
 
+    /** After a restart, a missing record may be on a newer disk. So the caller repeats the fence until the partition is suspended. */
+    public CompletableFuture<TransactionStatus> fenceTransaction(TransactionKey key) {
+        return isRestarted() && term.state.findStatus(key) == null
+                ? CompletableFuture.completedFuture(new TransactionStatus.NotLeader(term.getLeaderHint()))
+                : prepares.fence(key);
+    }
+
+    private boolean isRestarted() {
+        return term.state.getEpochState().getStatus() == RecoveryMethods.Status.RESTARTED;
+    }
+
     public void recoverAbandonedTransactions() {
         resolutions.recoverAbandonedTransactions();
     }
@@ -104,7 +118,7 @@ public final class PartitionLeader {
                 Math.max(term.state.getHighestAttemptTimestamp(), findClaimExpiryTimestamp()),
                 term.getNanos(),
                 term.context.options().outcomeWindow().toNanos());
-        if (expiredAttempt > 0 && expiredAttempt >= proposedWatermark) {
+        if (expiredAttempt > 0 && expiredAttempt >= proposedWatermark && !isRestarted()) {
             proposedWatermark = expiredAttempt + 1;
             term.batcher.appendLazily(new Command.RaiseWatermark(proposedWatermark));
             if (expiredAttempt > term.context.view().getLatestTimestamp()) {
