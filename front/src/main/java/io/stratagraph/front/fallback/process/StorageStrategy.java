@@ -76,8 +76,7 @@ public final class StorageStrategy extends AbstractTraversalStrategy<TraversalSt
         TraversalHelper.applyTraversalRecursively(GroupRewriter::rewriteGroups, root);
         TraversalHelper.applyTraversalRecursively(InputLimitStep::insertInto, root);
         TraversalHelper.applyTraversalRecursively(ReservoirStep::insertInto, root);
-        TraversalHelper.applyTraversalRecursively(
-                traversal -> UnbulkStep.insertInto(traversal, graph.getBudget()), root);
+        UnbulkStep.insertInto(root, graph.getBudget(), false);
         TraversalHelper.applyTraversalRecursively(
                 traversal -> BudgetStep.insertInto(traversal, graph.getBudget()), root);
         ValueSemantics.correctSteps(root);

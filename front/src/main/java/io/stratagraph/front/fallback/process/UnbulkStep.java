@@ -16,11 +16,13 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.filter.DropStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.RangeGlobalStepContract;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.SampleGlobalStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.TailGlobalStepContract;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.CoalesceStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.FlatMapStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.FoldStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.MatchStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.NoOpBarrierStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.OrderGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.TraversalFlatMapStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.VertexStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.StartStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.AbstractStep;
@@ -45,11 +47,14 @@ final class UnbulkStep<S> extends AbstractStep<S, S> {
 
     /**
      * Inserts a step wherever bulk arises upstream of a step that ignores it. The steps in between thus run once per
-     * traverser too, and see the writes that were made for the earlier ones.
+     * traverser too, and see the writes that were made for the earlier ones. Child traversals are included.
+     *
+     * @param precedesWrite whether a write may run for one result of {@code traversal} before the next is computed
      */
-    static void insertInto(Traversal.Admin<?, ?> traversal, WorkBudget budget) {
+    static void insertInto(Traversal.Admin<?, ?> traversal, WorkBudget budget, boolean precedesWrite) {
         insertAfterSorts(traversal, budget);
-        boolean needsUnitBulk = false;
+        boolean needsUnitBulk = precedesWrite;
+        boolean isBeforeWrite = precedesWrite;
         for (int index = traversal.getSteps().size() - 1; index >= 0; index--) {
             Step<?, ?> step = traversal.getSteps().get(index);
             if (step instanceof ReducingBarrierStep || step instanceof DedupGlobalStep) {
@@ -59,11 +64,32 @@ final class UnbulkStep<S> extends AbstractStep<S, S> {
                 needsUnitBulk = !StepEffects.isFullBarrier(step);
             }
             needsUnitBulk = needsUnitBulk || ignoresBulk(step);
+            isBeforeWrite &= !StepEffects.isFullBarrier(step) && !(step instanceof DedupGlobalStep);
+            if (step instanceof TraversalParent nested) {
+                for (Traversal.Admin<?, ?> child : nested.getGlobalChildren()) {
+                    insertInto(child, budget, isBeforeWrite);
+                }
+                for (Traversal.Admin<?, ?> child : nested.getLocalChildren()) {
+                    insertInto(child, budget, isBeforeWrite && streamsLocalChildren(step));
+                }
+            }
+            isBeforeWrite |= StepEffects.containsStep(step, UnbulkStep::writesPerTraverser);
         }
         TraversalParent parent = traversal.getParent();
         if (needsUnitBulk && (parent instanceof RepeatStep || parent instanceof BranchStep)) {
             traversal.addStep(0, new UnbulkStep<>(traversal, budget));
         }
+    }
+
+    private static boolean streamsLocalChildren(Step<?, ?> step) {
+        return step instanceof LocalStep
+                || step instanceof OptionalStep
+                || step instanceof TraversalFlatMapStep
+                || step instanceof CoalesceStep;
+    }
+
+    private static boolean writesPerTraverser(Step<?, ?> step) {
+        return StepEffects.isMutation(step) && !(step instanceof DropStep);
     }
 
     /** A sort merges equal traversers. A later step with the results a and b would then emit a, a, b, b for a, b, a, b. */
@@ -103,7 +129,7 @@ final class UnbulkStep<S> extends AbstractStep<S, S> {
 
     private static boolean ignoresBulk(Step<?, ?> step) {
         if (StepEffects.isMutation(step)) {
-            return !(step instanceof DropStep);
+            return writesPerTraverser(step);
         }
         return switch (step) {
             case CoinStep<?> _ -> true;
