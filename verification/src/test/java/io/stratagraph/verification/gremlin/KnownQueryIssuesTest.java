@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.verification.cluster.TestCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
@@ -53,6 +54,29 @@ class KnownQueryIssuesTest {
         }
 
         assertThat(http.query("g.V().hasLabel('credit').count()")).hasToString("[0]");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void returnsDistinctPropertyIdsIfVertexIdAndKeyAreSwapped() throws Exception {
+        http.query("g.addV().property(id, 'EUR').property('USD', 1).addV().property(id, 'USD').property('EUR', 2)");
+
+        assertThat(cluster.connect(0).V("EUR", "USD").properties().id().toList())
+                .hasSize(2)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void refusesAUniqueIndexOverStoredNumbersThatAreEqualAfterRounding(@TempDir Path directory) throws Exception {
+        http.query("g.addV('plan').property('price', 19.99f).addV('plan').property('price', 19.99m)");
+        Path schema = Files.writeString(
+                directory.resolve("schema.yaml"),
+                "indexes: [{label: plan, property: price, type: double, unique: true}]");
+
+        TestCluster.CommandResult result = cluster.runCommand("schema", "apply", schema.toString());
+
+        assertThat(result.exitStatus()).as("%s", result).isEqualTo(1);
     }
 
     /** The last of three payments to the hub has the amount of its second outgoing one. */
