@@ -139,3 +139,198 @@ fallback, and the "fast path" is what the executor replaced.
 | [fault-runs-0.1.0](fault-runs-0.1.0.md) | The final fault runs of release 0.1.0 |
 | [release-review](release-review.md) | A review against the contracts of libraries and protocols |
 | [build-checks](build-checks.md) | Structure checks and parallel tests |
+
+## Bugs of release 0.2.0, and of their fixes
+
+| Entry | Subject |
+| --- | --- |
+| [backup-1-stalled-job](bug-backup-1-stalled-job.md) | A stalled job destroyed the backup or export that `--resume` had finished |
+| [backup-2-paused-front-server](bug-backup-2-paused-front-server.md) | One paused front server blocked every job for 10 minutes |
+| [backup-3-quadratic-array-merge](bug-backup-3-quadratic-array-merge.md) | A row with a large array blocked a front server |
+| [backup-4-batch-memory](bug-backup-4-batch-memory.md) | Restores and loads exhausted a front server's heap |
+| [backup-6-second-plain-header](bug-backup-6-second-plain-header.md) | A second header in plain CSV was loaded as data |
+| [backup-7-half-dropped-vertex](bug-backup-7-half-dropped-vertex.md) | A backup restored a half-dropped vertex |
+| [backup-8-long-export-field](bug-backup-8-long-export-field.md) | An export with one large vertex could not be loaded |
+| [backup-9-full-vertex-restore](bug-backup-9-full-vertex-restore.md) | A vertex at the 16 MiB limit made a verified backup unrestorable |
+| [backup-10-abandoned-pins-block-jobs](bug-backup-10-abandoned-pins-block-jobs.md) | Two interrupted backups blocked all backups and index builds |
+| [backup-11-skipped-data-files](bug-backup-11-skipped-data-files.md) | `load DIRECTORY` skipped damaged data files and exited with 0 |
+| [backup-12-update-single-number](bug-backup-12-update-single-number.md) | `--update-single` kept a different number |
+| [backup-13-resume-damaged-files](bug-backup-13-resume-damaged-files.md) | `--resume` certified files that were damaged after the interruption |
+| [backup-14-unlabeled-rows](bug-backup-14-unlabeled-rows.md) | Rows without a label raced with the rows that had it |
+| [backup-15-component-batches](bug-backup-15-component-batches.md) | `components --write-property` failed on large vertices |
+| [backup-16-rounded-id-spellings](bug-backup-16-rounded-id-spellings.md) | Rounded ids in other spellings merged vertices |
+| [backup-17-component-name](bug-backup-17-component-name.md) | A component was not named after its shortest id |
+| [backup-omits-replaced-index](bug-backup-omits-replaced-index.md) | A backup could omit an index that had just become ready |
+| [ci-prepare-near-deadline](bug-ci-prepare-near-deadline.md) | A commit was prepared with too little time left to learn its outcome |
+| [clients-1-strategy-option-interpolation](bug-clients-1-strategy-option-interpolation.md) | A strategy option read the front server's files and environment |
+| [clients-2-bulk-set](bug-clients-2-bulk-set.md) | One small GraphSON message without credentials exhausted the heap |
+| [clients-3-python-read-timeout](bug-clients-3-python-read-timeout.md) | Python's `commit()` returned after a failed commit that outlasted `read_timeout` |
+| [clients-4-reset-on-stop](bug-clients-4-reset-on-stop.md) | HTTP clients behind HAProxy lost connections on SIGTERM |
+| [clients-5-element-in-predicate](bug-clients-5-element-in-predicate.md) | An element inside a predicate equalled nothing |
+| [clients-6-python-refused-close](bug-clients-6-python-refused-close.md) | Python's `commit()` over HTTP returned after a password change |
+| [clients-7-locale](bug-clients-7-locale.md) | Commands damaged non-ASCII arguments without a UTF-8 locale (also backup-5) |
+| [clients-8-user-file-race](bug-clients-8-user-file-race.md) | `user add` restored a user that was removed meanwhile |
+| [clients-9-commit-after-refusal](bug-clients-9-commit-after-refusal.md) | `commit()` applied the rest of a transaction after one of its requests had failed |
+| [clients-10-misplaced-key](bug-clients-10-misplaced-key.md) | A misplaced idempotency key was ignored |
+| [clients-11-explain-role](bug-clients-11-explain-role.md) | `explain` of a write was refused for the role `read` |
+| [clients-12-javascript-types](bug-clients-12-javascript-types.md) | Some result types terminated a Node.js process |
+| [clients-13-http-transaction-on-stop](bug-clients-13-http-transaction-on-stop.md) | SIGTERM ended an HTTP transaction at its next request |
+| [clients-14-reload-behind-passwords](bug-clients-14-reload-behind-passwords.md) | A removed user kept writing while wrong passwords were queued |
+| [core-1-follower-pauses-delay-failover](bug-core-1-follower-pauses-delay-failover.md) | Earlier pauses of a follower delayed the replacement of a stalled leader |
+| [core-2-quadratic-recovery](bug-core-2-quadratic-recovery.md) | A front server that died during wide commits stopped the cluster |
+| [corrupt-disk-message](bug-corrupt-disk-message.md) | The message for a damaged identity file did not say "corrupt" |
+| [drivers-1-managed-session](bug-drivers-1-managed-session.md) | Bytecode writes of a session with `manageTransaction` were never committed |
+| [drivers-2-shared-options](bug-drivers-2-shared-options.md) | JavaScript writes took another request's idempotency key |
+| [drivers-3-arguments-sent-as-maps](bug-drivers-3-arguments-sent-as-maps.md) | A JavaScript `Set` or `toLong()` arrived as a map, and `drop()` deleted the excluded vertices |
+| [drivers-4-truncated-stream](bug-drivers-4-truncated-stream.md) | Open: JavaScript's `client.stream()` ends normally when its front server dies |
+| [drivers-5-delayed-script](bug-drivers-5-delayed-script.md) | A delayed script committed by itself after its transaction was rolled back |
+| [drivers-6-binary-value](bug-drivers-6-binary-value.md) | Reading a vertex with a binary property terminated a Node.js process |
+| [drivers-7-bytecode-read-in-session](bug-drivers-7-bytecode-read-in-session.md) | After one bytecode read, the scripts of a session were never committed |
+| [drivers-8-bytecode-operands](bug-drivers-8-bytecode-operands.md) | Bytecode was exempt from the checks of a predicate's operands |
+| [engine-1-sweep-memory](bug-engine-1-sweep-memory.md) | Background sweeps copied 256 values of any size (engine-1 = leads-10) |
+| [engine-2=leads-3-order-of-mixed-numbers](bug-engine-2=leads-3-order-of-mixed-numbers.md) | Pages of a sort over mixed number types overlapped |
+| [engine-3-wide-edge-removal](bug-engine-3-wide-edge-removal.md) | Removing a wide edge during an order change took properties x size of memory |
+| [engine-4-many-edge-labels](bug-engine-4-many-edge-labels.md) | A vertex with very many edge labels exhausted the heap of idle nodes |
+| [engine-5-long-ids-in-commit](bug-engine-5-long-ids-in-commit.md) | Edges between long ids exhausted the front server's heap |
+| [engine-6-queued-responses](bug-engine-6-queued-responses.md) | Concurrent reads of large vertices made a front server exit |
+| [engine-7-expiry-with-large-edges](bug-engine-7-expiry-with-large-edges.md) | An expired vertex with a few large edges was never removed (engine-7 = upgrade-5) |
+| [failed-replacement-drops-unique-index](bug-failed-replacement-drops-unique-index.md) | A failed replacement of a unique index left no index |
+| [fuzz-1-label-of-dropped-vertex](bug-fuzz-1-label-of-dropped-vertex.md) | On the executor, a dropped vertex failed `hasLabel()` |
+| [fuzz-2-group-with-two-reductions](bug-fuzz-2-group-with-two-reductions.md) | `group().by(k).by(sum().fold())` differed between the paths |
+| [fuzz-3-loop-with-nested-barrier-in-write](bug-fuzz-3-loop-with-nested-barrier-in-write.md) | A loop with a nested barrier saw other writes on the executor |
+| [fuzz-4-merged-traversers-before-write](bug-fuzz-4-merged-traversers-before-write.md) | A filter in a child traversal missed the write for an equal traverser |
+| [history-2-replica-stops-applying](bug-history-2-replica-stops-applying.md) | A replica stopped applying entries after a snapshot |
+| [history-3-resend-order](bug-history-3-resend-order.md) | A resend returned a sorted set in another order |
+| [history-4-prepare-above-message-limit](bug-history-4-prepare-above-message-limit.md) | A write just below the message limit made two storage nodes exit |
+| [index-1-respelled-address](bug-index-1-respelled-address.md) | An address that was respelled during the build of a unique index lost its claim |
+| [index-2-stale-search-in-transaction](bug-index-2-stale-search-in-transaction.md) | A search in `g.tx()` silently returned stale vertices |
+| [index-3-intents-of-large-texts](bug-index-3-intents-of-large-texts.md) | One write to a text index exhausted the heap of every replica, or blocked its loop (index-3, known-C7) |
+| [index-4-upserts-with-within](bug-index-4-upserts-with-within.md) | Two upserts with one `within()` search both created a vertex |
+| [index-7-rejected-unique-owner](bug-index-7-rejected-unique-owner.md) | A property that ruled out the owner of a unique value was not validated |
+| [index-8-long-fuzzy-words](bug-index-8-long-fuzzy-words.md) | One fuzzy search with long words blocked a lane for 30 s |
+| [index-9-retired-postings](bug-index-9-retired-postings.md) | Retired postings of many indexes exhausted the heap of all index nodes |
+| [index-10-replaced-shard](bug-index-10-replaced-shard.md) | A replaced index shard was never closed or deleted (index-10 = index-17) |
+| [index-11-backfill-of-many-values](bug-index-11-backfill-of-many-values.md) | A unique index could not be built over many or large values (index-11 = upgrade-9) |
+| [index-12-snapshot-edge-upserts](bug-index-12-snapshot-edge-upserts.md) | Upserts through a vertex's edges duplicated under snapshot isolation |
+| [index-13-lookup-then-add](bug-index-13-lookup-then-add.md) | In `g.tx()`, a look-up with `hasNot()` or a top-level `or()` did not guard the addition after it |
+| [index-14-search-of-large-vertices](bug-index-14-search-of-large-vertices.md) | Adding an index made a search over large vertices fail |
+| [index-15-unique-float-and-decimal](bug-index-15-unique-float-and-decimal.md) | A unique `double` index kept `19.99f` and `19.99m` apart |
+| [index-16-posting-scan-of-large-vertex](bug-index-16-posting-scan-of-large-vertex.md) | The build of a text index never finished if one vertex had very many words |
+| [known-C1-concurrent-large-writes](bug-known-C1-concurrent-large-writes.md) | Concurrent writes of large vertices exhausted the heap of storage nodes |
+| [known-C2-replica-with-small-heap](bug-known-C2-replica-with-small-heap.md) | A replica with a smaller heap than its leader exited on large writes |
+| [known-L1-expiry-of-implausible-times](bug-known-L1-expiry-of-implausible-times.md) | Expiry deleted elements whose number was no time, and ignored others in silence (known-L1, known-S7) |
+| [known-L2-old-disks-without-consent](bug-known-L2-old-disks-without-consent.md) | A majority on old disks lost writes without consent |
+| [known-L3-old-disk-of-sole-voter](bug-known-L3-old-disk-of-sole-voter.md) | The old disk of a sole voter started a second history |
+| [known-L6-client-writes-during-restore](bug-known-L6-client-writes-during-restore.md) | A restore gave a client's unique value a second owner |
+| [known-L8-replica-comparison](bug-known-L8-replica-comparison.md) | Nothing compared the replicas of a partition |
+| [known-S2-password-guessing](bug-known-S2-password-guessing.md) | Wrong passwords could lock valid clients out |
+| [known-W1-phantoms](bug-known-W1-phantoms.md) | A write did not conflict with one that added a result to its search |
+| [known-W2-unpaired-surrogate-in-name](bug-known-W2-unpaired-surrogate-in-name.md) | A label or key with an unpaired surrogate matched another name |
+| [known-W3-collection-operand-in-graphbinary](bug-known-W3-collection-operand-in-graphbinary.md) | GraphBinary loses the collection type of a predicate's operand |
+| [known-W4-totals-row](bug-known-W4-totals-row.md) | A totals row became a vertex |
+| [known-W6-error-of-pruned-pair](bug-known-W6-error-of-pruned-pair.md) | The executor missed the error of a condition before `dedup()` |
+| [known-W10-neptune-full-text-hint](bug-known-W10-neptune-full-text-hint.md) | Neptune's full-text search silently found nothing |
+| [known-W12-foreign-directory-of-first-release](bug-known-W12-foreign-directory-of-first-release.md) | The upgrade accepts another cluster's directory of 0.1.0 (not fixed) |
+| [last-front-server](bug-last-front-server.md) | `node decommission` removed the last front server |
+| [leads-1-demoted-user-commits](bug-leads-1-demoted-user-commits.md) | A user who was demoted to `read` committed an open transaction |
+| [leads-2-late-rollback](bug-leads-2-late-rollback.md) | A late `rollback()` succeeded at another or a restarted front server |
+| [leads-4-traversal-as-compared-value](bug-leads-4-traversal-as-compared-value.md) | A traversal as the value of `is()` or `hasId()` equalled nothing |
+| [leads-7-loops-after-reduction](bug-leads-7-loops-after-reduction.md) | The executor kept `loops()` after a reduction, and modulated a selected null |
+| [leads-9-cursor-after-edge-reorder](bug-leads-9-cursor-after-edge-reorder.md) | A paged edge read omitted edges when it changed replica after an order change |
+| [libraries-2-graphson-hang](bug-libraries-2-graphson-hang.md) | One malformed GraphSON message without credentials hung a lane |
+| [libraries-3-member-names](bug-libraries-3-member-names.md) | JSON member names stayed in a front server's heap |
+| [libraries-4-regex-without-character-reads](bug-libraries-4-regex-without-character-reads.md) | A regular expression that read no characters never stopped |
+| [libraries-5-idle-buffers](bug-libraries-5-idle-buffers.md) | Idle WebSockets retained all direct memory |
+| [libraries-6-yaml-alias](bug-libraries-6-yaml-alias.md) | A YAML alias in a schema file was read as its name |
+| [libraries-7-gzip-members](bug-libraries-7-gzip-members.md) | `load` omitted the rest of a gzip file after a damaged member header |
+| [libraries-8-lenient-graphson](bug-libraries-8-lenient-graphson.md) | GraphSON values were stored changed (also leads-5) |
+| [libraries-9-long-json-tokens](bug-libraries-9-long-json-tokens.md) | `query` failed after a committed write |
+| [libraries-10-unwritten-result](bug-libraries-10-unwritten-result.md) | Commands exited with 0 when their result could not be written |
+| [manual-false-statements](bug-manual-false-statements.md) | The manual had false statements, and the payment examples reported payments that they had not stored |
+| [membership-0-rocksdb-insert-hint](bug-membership-0-rocksdb-insert-hint.md) | A RocksDB insert hint deleted other partitions and indexes (membership-0 = libraries-1) |
+| [membership-1-idle-lanes-lose-cluster](bug-membership-1-idle-lanes-lose-cluster.md) | Idle lanes of a front server lost the cluster |
+| [membership-2-leader-with-stalled-disk](bug-membership-2-leader-with-stalled-disk.md) | A leader whose disk stalled was never replaced |
+| [membership-3-healthy-before-admission](bug-membership-3-healthy-before-admission.md) | A node at a new address was healthy before it had any replica |
+| [membership-4-unique-index-without-claims](bug-membership-4-unique-index-without-claims.md) | After old disks, a ready unique index had no claims |
+| [membership-5-decommissioned-majority-returns](bug-membership-5-decommissioned-majority-returns.md) | Decommissioned nodes that returned took over the cluster |
+| [membership-6-interrupted-repair](bug-membership-6-interrupted-repair.md) | An interrupted repair followed the damaged partition |
+| [membership-7-restart-after-address-change](bug-membership-7-restart-after-address-change.md) | After an address change, the next full restart never completed |
+| [membership-8-second-process-with-voter-name](bug-membership-8-second-process-with-voter-name.md) | A second process with a voter's name stopped the cluster |
+| [membership-9-can-stop-with-lagging-replica](bug-membership-9-can-stop-with-lagging-replica.md) | `CAN STOP` counted a replica that was far behind |
+| [membership-10-repair-batch-too-large](bug-membership-10-repair-batch-too-large.md) | The automatic repair repeated a batch that was too large |
+| [membership-11-repair-exceeds-pin-limit](bug-membership-11-repair-exceeds-pin-limit.md) | The automatic repair could not pin more than 256 partitions of a loop |
+| [membership-lead-recover-while-nodes-start](bug-membership-lead-recover-while-nodes-start.md) | `cluster recover` gave up while nodes were still starting |
+| [operator-1-abandoned-commands](bug-operator-1-abandoned-commands.md) | An interrupted `vertex drop` or `schema apply` ran when its paused front server resumed |
+| [queries-1-write-after-indexed-or](bug-queries-1-write-after-indexed-or.md) | A write after an indexed `or()` ran twice for some vertices and skipped others |
+| [queries-2=index-6-cached-or-search](bug-queries-2=index-6-cached-or-search.md) | A repeated `or()` search missed the request's own writes |
+| [queries-3-vertex-property-ids-collide](bug-queries-3-vertex-property-ids-collide.md) | Different vertex properties had one id |
+| [queries-4-both-follows-own-edges](bug-queries-4-both-follows-own-edges.md) | On the fallback, `both()` followed the edges that it had just caused |
+| [queries-5-filter-crosses-sort-in-write](bug-queries-5-filter-crosses-sort-in-write.md) | In a write, a filter moved in front of a sort, a barrier or `dedup()` |
+| [queries-6-limit-in-write](bug-queries-6-limit-in-write.md) | `has(...).limit(n)` before a write passed too few elements |
+| [queries-7-pair-lookup-through-dedup](bug-queries-7-pair-lookup-through-dedup.md) | `bothE().dedup().otherV().hasId(v)` returned a vertex that the steps exclude |
+| [queries-8-ties-after-child-sort](bug-queries-8-ties-after-child-sort.md) | A sort inside `where()` made the ties of a later sort depend on the index |
+| [queries-9-repeat-after-local-sort](bug-queries-9-repeat-after-local-sort.md) | The executor's `repeat()` lost the order of a local sort |
+| [queries-10-reduction-without-input](bug-queries-10-reduction-without-input.md) | On the fallback, `optional()` and `local()` ran a reduction without an input |
+| [queries-11-edges-of-dropped-vertex](bug-queries-11-edges-of-dropped-vertex.md) | The executor went on along the edges of a dropped vertex |
+| [queries-12-text-predicate-on-other-types](bug-queries-12-text-predicate-on-other-types.md) | A text predicate failed on values that the query excludes |
+| [queries-13-path-by-adds-entry](bug-queries-13-path-by-adds-entry.md) | The executor's `path().by()` added two entries to the path |
+| [queries-14-select-by-reduction](bug-queries-14-select-by-reduction.md) | `select(key).by(count())` invented a row for a traverser without the key |
+| [queries-15-string-matches-integer-id](bug-queries-15-string-matches-integer-id.md) | On the fallback, `hasId('5')` matched the id 5 |
+| [queries-16-undroppable-edge](bug-queries-16-undroppable-edge.md) | A side effect evaded the value limit, and its edge could never be dropped |
+| [queries-17=known-W7-named-group-state](bug-queries-17=known-W7-named-group-state.md) | `select()` of a named group returned internal state |
+| [queries-18-quadratic-time-ordered-hops](bug-queries-18-quadratic-time-ordered-hops.md) | An edge order made a time-ordered traversal quadratic |
+| [queries-19-unbounded-number-on-fallback](bug-queries-19-unbounded-number-on-fallback.md) | The fallback had no limit on the digits of a computed number |
+| [recheck-cluster-1-old-disks-abort-writes](bug-recheck-cluster-1-old-disks-abort-writes.md) | Old disks aborted acknowledged writes before the consent |
+| [recheck-cluster-2-undecodable-replica](bug-recheck-cluster-2-undecodable-replica.md) | The replica comparison passed a damaged replica, and its remedy left the index wrong |
+| [recheck-cluster-4-ready-without-leader](bug-recheck-cluster-4-ready-without-leader.md) | A replica that heard nothing from its leader stayed ready |
+| [recheck-commits-1-snapshot-edge-filters](bug-recheck-commits-1-snapshot-edge-filters.md) | A snapshot write starved although its new edge did not match its check of edges |
+| [recheck-commits-2-term-search-conflicts](bug-recheck-commits-2-term-search-conflicts.md) | A write after `call('search')` starved beside writes that did not match the search |
+| [recheck-commits-3-search-lock-in-outage](bug-recheck-commits-3-search-lock-in-outage.md) | An undecided searching write blocked matching inserts in all healthy partitions |
+| [recheck-commits-4-starved-insert](bug-recheck-commits-4-starved-insert.md) | A stream of searching writes starved an insert that matched their search |
+| [recheck-jobs-1-yaml-merge](bug-recheck-jobs-1-yaml-merge.md) | An anchor on a YAML merge captured later keys |
+| [recheck-jobs-2-row-with-many-unique-values](bug-recheck-jobs-2-row-with-many-unique-values.md) | One loaded row with very many unique values exhausted a front server's heap |
+| [recheck-jobs-3-value-equal-to-id-column-name](bug-recheck-jobs-3-value-equal-to-id-column-name.md) | A value that equalled the name of the id column stopped a plain CSV load |
+| [recheck-queries-1-copied-values-exhaust-heap](bug-recheck-queries-1-copied-values-exhaust-heap.md) | Copying a list value for each traverser exhausted the heap |
+| [recheck-queries-2-upsert-by-aggregate](bug-recheck-queries-2-upsert-by-aggregate.md) | An upsert that matched on a result of `aggregate()` added a vertex every time |
+| [recheck-queries-3-refusals](bug-recheck-queries-3-refusals.md) | Four refusals still let a part of a transaction commit |
+| [recheck-queries-4-upgrade-changes-property-ids](bug-recheck-queries-4-upgrade-changes-property-ids.md) | The upgrade changed vertex property ids |
+| [recheck-queries-5-service-in-criterion](bug-recheck-queries-5-service-in-criterion.md) | A service in a `SubgraphStrategy` criterion recursed without end |
+| [recheck-queries-7-null-strategy-option](bug-recheck-queries-7-null-strategy-option.md) | A strategy option with the value null was refused |
+| [simulator-1-empty-voters-found-second-cluster](bug-simulator-1-empty-voters-found-second-cluster.md) | Empty voters and new nodes founded a second cluster |
+| [stress-1-one-way-cut-stops-reads](bug-stress-1-one-way-cut-stops-reads.md) | A one-way cut between zones made partitions unreadable |
+| [stress-2-large-write-on-slow-link](bug-stress-2-large-write-on-slow-link.md) | A large write on a slow link caused elections and never committed |
+| [stress-3-log-fills-disk](bug-stress-3-log-fills-disk.md) | The log that was kept for a stopped node filled the other disks |
+| [stress-4-large-vertex-on-slow-link](bug-stress-4-large-vertex-on-slow-link.md) | A large vertex could not be read over a slow link |
+| [stress-5-audit-on-broken-link](bug-stress-5-audit-on-broken-link.md) | `graph verify` failed while one link was broken |
+| [stress-6-ready-without-state](bug-stress-6-ready-without-state.md) | A storage node without its state was ready |
+| [stress-7-full-disk-in-compaction](bug-stress-7-full-disk-in-compaction.md) | A full disk during a compaction went unnoticed |
+| [stress-8-full-pool-scan](bug-stress-8-full-pool-scan.md) | A burst of small reads that filled a lane's memory pool blocked it for 30 s |
+| [stress-9-schema-apply-waits-for-isolated-replica](bug-stress-9-schema-apply-waits-for-isolated-replica.md) | `schema apply` waited for an index node that was cut off from storage |
+| [transactions-1-retry-reuses-predicate](bug-transactions-1-retry-reuses-predicate.md) | The retry of a write with `where(P)` ran another query |
+| [transactions-2-snapshot-option-spreads](bug-transactions-2-snapshot-option-spreads.md) | One statement's `snapshot` option applied to a whole script |
+| [transactions-3-recreated-edge-keeps-properties](bug-transactions-3-recreated-edge-keeps-properties.md) | A recreated edge was committed with the properties of the dropped one |
+| [transactions-4-conflicting-batch-member](bug-transactions-4-conflicting-batch-member.md) | A few requests that kept conflicting aborted every batch of a counter |
+| [transactions-5-slow-request-in-queue](bug-transactions-5-slow-request-in-queue.md) | One slow write blocked a counter's queue, whose requests then got `UNKNOWN_OUTCOME` |
+| [transactions-6-returned-vertex-is-validated](bug-transactions-6-returned-vertex-is-validated.md) | On the fallback, a write that returned its vertex conflicted with writes of other keys |
+| [transactions-7-resend-options](bug-transactions-7-resend-options.md) | A resend with another timeout was refused as a different write (also leads-8) |
+| [transactions-8-aggregate-as-value](bug-transactions-8-aggregate-as-value.md) | The result of `aggregate()` was stored without its duplicates |
+| [transactions-9-repeated-whole-reads](bug-transactions-9-repeated-whole-reads.md) | Alternating writes and `valueMap()` on one vertex exhausted the front server's heap |
+| [transactions-10-shared-collection-values](bug-transactions-10-shared-collection-values.md) | One request's `sack(addAll)` was committed by another's write |
+| [unique-index-label-change](bug-unique-index-label-change.md) | Duplicates could commit while a unique index on all labels replaced one with a label |
+| [upgrade-1-large-vertex-restore](bug-upgrade-1-large-vertex-restore.md) | A backup with a vertex above 16 MiB verified, but could not be restored |
+| [upgrade-2-pending-mark](bug-upgrade-2-pending-mark.md) | `vertex drop` reported that it had changed nothing, and the cluster then dropped the vertex |
+| [upgrade-3-copies-of-unique-values](bug-upgrade-3-copies-of-unique-values.md) | Dropped unique values stayed in the cursor of a rebuild and in the list of duplicates |
+| [upgrade-6-slow-resumption-of-drops](bug-upgrade-6-slow-resumption-of-drops.md) | Interrupted drops continued at one per 5 s and partition |
+| [upgrade-8-restarts-postpone-log-erasure](bug-upgrade-8-restarts-postpone-log-erasure.md) | Frequent restarts kept dropped values in the Raft log |
+| [upgrade-10-restore-blocks-drops](bug-upgrade-10-restore-blocks-drops.md) | An abandoned restore kept interrupted drops from continuing |
+| [user-1-expiry-rule-replaced](bug-user-1-expiry-rule-replaced.md) | A schema file replaced an expiry rule without consent |
+| [user-2-refused-decommission-removes-first-node](bug-user-2-refused-decommission-removes-first-node.md) | A refused decommission of two nodes removed the first |
+| [user-3-schema-show-during-change](bug-user-3-schema-show-during-change.md) | `schema apply` refused the output of `schema show` after an interrupted change |
+| [user-4-locale-digits](bug-user-4-locale-digits.md) | Storage nodes exited in a locale with non-ASCII digits |
+| [user-5-can-stop-with-unreachable-node](bug-user-5-can-stop-with-unreachable-node.md) | `CAN STOP` and `/health` counted a node that no peer could reach |
+| [user-6-fallback-to-dead-server](bug-user-6-fallback-to-dead-server.md) | HAProxy sent half of the clients only to a dead front server while none was healthy |
+| [user-7-lost-session-close](bug-user-7-lost-session-close.md) | A graceful stop terminated Node.js applications that use `g.tx()` |
+| [user-8-services-ignore-graph-filters](bug-user-8-services-ignore-graph-filters.md) | `call()` ignored `PartitionStrategy` and `SubgraphStrategy` |
+| [verify-during-index-drop](bug-verify-during-index-drop.md) | `index verify` reported a difference for an index that was dropped meanwhile |
+| [unreproduced-memory-and-clock-risks](unreproduced-memory-and-clock-risks.md) | Risks of memory and clocks that were not reproduced |
+| [weakened-checks](weakened-checks.md) | Review of changed and loosened tests |
