@@ -14,11 +14,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The leader of partition 0 is offered about twice the commits that it can handle, each of which also writes to partition 1. */
 class CongestedPartitionTest {
-    private static final int COMMIT_COUNT = 9_000;
-    private static final Duration COMMIT_INTERVAL = Duration.ofNanos(333_000);
 
     private final StorageCluster cluster = new StorageCluster(1);
     private final List<StorageClient> lanes =
@@ -27,22 +26,37 @@ class CongestedPartitionTest {
 
     @Test
     void refusesOnlyTheExcessOfThatPartitionAndRecoversNothing() {
+        // The send interval keeps Raft's messages a small part of the work.
+        LoopConditions paced = new LoopConditions(Duration.ofNanos(2_000), Duration.ofMillis(8), 1024, 256 << 20);
+        assertRefusesOnlyTheExcess(paced, Duration.ofNanos(600_000), 9_000, Duration.ofNanos(333_000), 101);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void refusesOnlyTheExcessIfReplicationAndTimestampsAreMostOfTheWork() {
+        assertRefusesOnlyTheExcess(LoopConditions.DEFAULT, Duration.ofMillis(2), 3_000, Duration.ofMillis(1), 1);
+    }
+
+    private void assertRefusesOnlyTheExcess(
+            LoopConditions conditions,
+            Duration leaderTaskTime,
+            int commitCount,
+            Duration commitInterval,
+            int commitsPerTimestamp) {
         List<ElementId> vertices = IntStream.range(0, 3)
                 .mapToObj(partition -> client.addVertex(partition, 0))
                 .toList();
         IntStream.range(0, 3).forEach(partition -> cluster.moveLeader(partition, cluster.nodes.get(partition)));
-        // The send interval keeps Raft's messages a small part of the work.
-        LoopConditions paced = new LoopConditions(Duration.ofNanos(2_000), Duration.ofMillis(8), 1024, 256 << 20);
-        cluster.nodes.forEach(node -> node.setLoopConditions(paced));
-        cluster.getLeader(0).setLoopConditions(paced.withMaxTaskTime(Duration.ofNanos(600_000)));
+        cluster.nodes.forEach(node -> node.setLoopConditions(conditions));
+        cluster.getLeader(0).setLoopConditions(conditions.withMaxTaskTime(leaderTaskTime));
         List<CompletableFuture<CommitResult>> congested = new ArrayList<>();
         List<CompletableFuture<CommitResult>> others = new ArrayList<>();
         long timestamp = client.getTimestamp();
         lanes.forEach(StorageClient::getTimestamp);
 
-        for (int index = 0; index < COMMIT_COUNT; index++) {
+        for (int index = 0; index < commitCount; index++) {
             StorageClient lane = lanes.get(index % lanes.size());
-            if (index % 101 == 0) {
+            if (index % commitsPerTimestamp == 0) {
                 lane.submit(lane.view::getTimestamp);
             }
             congested.add(lane.startCommit(
@@ -51,7 +65,7 @@ class CongestedPartitionTest {
                 others.add(lane.startCommit(
                         timestamp, List.of(), setValue(vertices.get(1), index), setValue(vertices.get(2), index)));
             }
-            cluster.simulation.runFor(COMMIT_INTERVAL);
+            cluster.simulation.runFor(commitInterval);
         }
         cluster.runForMillis(1_000);
 
@@ -59,7 +73,7 @@ class CongestedPartitionTest {
         assertThat(congested)
                 .map(commit -> commit.getNow(null))
                 .filteredOn(result -> !(result instanceof CommitResult.Committed))
-                .hasSizeBetween(COMMIT_COUNT / 3, COMMIT_COUNT * 2 / 3)
+                .hasSizeBetween(commitCount / 3, commitCount * 2 / 3)
                 .allMatch(result ->
                         result instanceof CommitResult.Aborted aborted && aborted.reason() == AbortReason.OVERLOADED);
         assertThat(cluster.sumMetric("stratagraph.storage.recoveries")).isZero();
