@@ -319,7 +319,10 @@ final class ContendedWrites {
 
         private void detachRunningRequest(GraphTransaction transaction) {
             isDetached = true;
-            transaction.reportAbort();
+            // The first request may still commit this transaction.
+            if (!completions.isEmpty()) {
+                transaction.reportAbort();
+            }
             List<Entry> others = new ArrayList<>(entries);
             others.remove(completions.size());
             queue.requeue(others);

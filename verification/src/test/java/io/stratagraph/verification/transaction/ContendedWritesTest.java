@@ -23,6 +23,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -141,6 +143,39 @@ class ContendedWritesTest {
         assertThat(results).isEqualTo(getSequence(REQUEST_COUNT));
         assertThat(Duration.ofNanos(Collections.max(latencyNanos))).isLessThan(Duration.ofSeconds(1));
         assertThat(attemptCounts[0]).isOne();
+    }
+
+    @Test
+    void slowRequestThatCommitsIsNotReportedAsAborted() {
+        List<CompletableFuture<AtomicBoolean>> commits = new ArrayList<>();
+        for (int index = 0; index < LANE_COUNT; index++) {
+            Front lane = lanes.get(index);
+            AtomicInteger attemptCount = new AtomicInteger();
+            simulation.schedule(
+                    Duration.ofMillis(500 + 150L * index).toNanos(),
+                    () -> commits.add(lane.startTransaction(transaction -> {
+                        AtomicBoolean isReported = new AtomicBoolean();
+                        transaction.addAbortListener(() -> isReported.set(true));
+                        return lane.getLoop()
+                                .delay(
+                                        attemptCount.getAndIncrement() == 0
+                                                ? 0
+                                                : Duration.ofMillis(300).toNanos())
+                                .thenCompose(_ -> transaction
+                                        .getReader()
+                                        .readVertices(
+                                                List.of(COUNTER),
+                                                new VertexQuery(List.of(), List.of(), true, List.of("other"))))
+                                .thenRun(() -> transaction.setProperty(COUNTER, "result", Front.toProperties(1L)))
+                                .thenApply(_ -> isReported);
+                    })));
+        }
+
+        runIncrements((_, _) -> {});
+
+        assertThat(commits)
+                .hasSize(LANE_COUNT)
+                .noneMatch(commit -> simulation.await(commit).get());
     }
 
     private static CompletableFuture<Void> setFlag(Front lane, ElementId vertex, boolean value) {
