@@ -290,6 +290,8 @@ fallback, and the "fast path" is what the executor replaced.
 | [recheck-jobs-1-yaml-merge](bug-recheck-jobs-1-yaml-merge.md) | An anchor on a YAML merge captured later keys |
 | [recheck-jobs-2-row-with-many-unique-values](bug-recheck-jobs-2-row-with-many-unique-values.md) | One loaded row with very many unique values exhausted a front server's heap |
 | [recheck-jobs-3-value-equal-to-id-column-name](bug-recheck-jobs-3-value-equal-to-id-column-name.md) | A value that equalled the name of the id column stopped a plain CSV load |
+| [recheck-locks-1-starved-searching-write](bug-recheck-locks-1-starved-searching-write.md) | Writes that read a property starve a searching write that sets it |
+| [recheck-locks-2-refused-but-committed](bug-recheck-locks-2-refused-but-committed.md) | A slow write to a contended vertex was reported as not applied, and committed |
 | [recheck-queries-1-copied-values-exhaust-heap](bug-recheck-queries-1-copied-values-exhaust-heap.md) | Copying a list value for each traverser exhausted the heap |
 | [recheck-queries-2-upsert-by-aggregate](bug-recheck-queries-2-upsert-by-aggregate.md) | An upsert that matched on a result of `aggregate()` added a vertex every time |
 | [recheck-queries-3-refusals](bug-recheck-queries-3-refusals.md) | Four refusals still let a part of a transaction commit |

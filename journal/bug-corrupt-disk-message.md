@@ -6,7 +6,7 @@
 
 **Cause.** `RecordFile` was written after the scenario had last run.
 
-**Fix.** The message says that the file is corrupt. A stack trace that once followed the last message was not reproduced.
+**Fix.** The message says that the file is corrupt. A stack trace can still follow the last message; a later run showed it on an index node.
 
 **Cost.** None.
 
