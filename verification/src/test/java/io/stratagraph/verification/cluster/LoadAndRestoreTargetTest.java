@@ -13,6 +13,7 @@ import io.stratagraph.protocol.backup.RestoreBatch;
 import io.stratagraph.protocol.load.LoadBatch;
 import io.stratagraph.verification.cluster.TestCluster.CommandResult;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -239,6 +240,12 @@ class LoadAndRestoreTargetTest {
                 target.getEndpoint(0),
                 "",
                 (path, body) -> {
+                    // A front server that the command discovers would take some batches past the proxy.
+                    if (path.equals("/admin/" + AdminProtocol.GET_STATUS.name())) {
+                        return new String(body, StandardCharsets.UTF_8)
+                                .replace("\"role\":\"front\"", "\"role\":\"hidden\"")
+                                .getBytes(StandardCharsets.UTF_8);
+                    }
                     if (path.endsWith(RestoreBatch.LOAD_OPERATION)
                             && !target.runSuccessfully("query", EDGE_QUERY).isBlank()
                             && !isResponseLost.getAndSet(true)) {
