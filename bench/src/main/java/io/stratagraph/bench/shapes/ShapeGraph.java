@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.IntFunction;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.apache.tinkerpop.gremlin.driver.Client;
 import org.apache.tinkerpop.gremlin.structure.Direction;
@@ -18,6 +19,9 @@ public final class ShapeGraph {
     private static final int VERTEX_COUNT = 3_000;
     private static final int OUT_DEGREE = 6;
     private static final int START_COUNT = 200;
+
+    /** All edges in one request need about 63 MiB, which is the most that a request gets on a small front server with two lanes. */
+    private static final int LOAD_BATCH_SIZE = 3_000;
 
     private final List<Map<Object, Object>> vertices = new ArrayList<>();
     private final List<Map<Object, Object>> edges = new ArrayList<>();
@@ -62,12 +66,15 @@ public final class ShapeGraph {
     }
 
     public void load(Client client) {
-        client.submit("g.inject(rows).unfold().mergeV().iterate()", Map.of("rows", vertices))
-                .all()
-                .join();
-        client.submit("g.inject(rows).unfold().mergeE().iterate()", Map.of("rows", edges))
-                .all()
-                .join();
+        loadRows(client, "g.inject(rows).unfold().mergeV().iterate()", vertices);
+        loadRows(client, "g.inject(rows).unfold().mergeE().iterate()", edges);
+    }
+
+    private static void loadRows(Client client, String script, List<Map<Object, Object>> rows) {
+        rows.stream()
+                .gather(Gatherers.windowFixed(LOAD_BATCH_SIZE))
+                .forEach(batch ->
+                        client.submit(script, Map.of("rows", batch)).all().join());
     }
 
     Map<String, Object> getBindings() {
