@@ -2,6 +2,7 @@ package io.stratagraph.verification.cluster;
 
 import com.sun.net.httpserver.HttpServer;
 import io.stratagraph.client.AdminClient;
+import io.stratagraph.protocol.admin.AdminProtocol;
 import io.stratagraph.runtime.NodeAddress;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -10,10 +11,14 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
-/** Runs a command through a loopback proxy that can withhold its requests or change their responses. */
+/**
+ * Runs a command through a loopback proxy that can withhold its requests or change their responses. The status advertises the
+ * proxy in place of its target, so a command that discovers front servers sends no request past it.
+ */
 final class AdminProxy {
     private AdminProxy() {}
 
@@ -25,6 +30,7 @@ final class AdminProxy {
             String... arguments)
             throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        String proxyAddress = "127.0.0.1:" + server.getAddress().getPort();
         try (HttpClient http = AdminClient.createHttpBuilder().build()) {
             server.createContext("/", exchange -> {
                 try (exchange) {
@@ -45,15 +51,24 @@ final class AdminProxy {
                                     request.build(), HttpResponse.BodyHandlers.ofByteArray())
                             .join();
                     byte[] body = responseEditor.apply(path, response.body());
+                    if (path.equals("/admin/" + AdminProtocol.GET_STATUS.name())) {
+                        body = replaceAddress(body, target.toString(), proxyAddress);
+                    }
                     exchange.sendResponseHeaders(response.statusCode(), 0);
                     exchange.getResponseBody().write(body);
                 }
             });
             server.start();
-            String endpoint = "--endpoint=127.0.0.1:" + server.getAddress().getPort();
+            String endpoint = "--endpoint=" + proxyAddress;
             return TestCluster.runWithoutEndpoint(Stream.concat(Stream.of(arguments), Stream.of(endpoint)));
         } finally {
             server.stop(0);
         }
+    }
+
+    static byte[] replaceAddress(byte[] status, String address, String replacement) {
+        return new String(status, StandardCharsets.UTF_8)
+                .replace('"' + address + '"', '"' + replacement + '"')
+                .getBytes(StandardCharsets.UTF_8);
     }
 }

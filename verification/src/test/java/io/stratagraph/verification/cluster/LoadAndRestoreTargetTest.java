@@ -13,7 +13,6 @@ import io.stratagraph.protocol.backup.RestoreBatch;
 import io.stratagraph.protocol.load.LoadBatch;
 import io.stratagraph.verification.cluster.TestCluster.CommandResult;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -142,9 +141,8 @@ class LoadAndRestoreTargetTest {
     }
 
     private static byte[] advertiseSourceAddress(byte[] status) {
-        return new String(status, UTF_8)
-                .replace(target.getEndpoint(0).toString(), source.getEndpoint(0).toString())
-                .getBytes(UTF_8);
+        return AdminProxy.replaceAddress(
+                status, target.getEndpoint(0).toString(), source.getEndpoint(0).toString());
     }
 
     @Test
@@ -240,12 +238,6 @@ class LoadAndRestoreTargetTest {
                 target.getEndpoint(0),
                 "",
                 (path, body) -> {
-                    // A front server that the command discovers would take some batches past the proxy.
-                    if (path.equals("/admin/" + AdminProtocol.GET_STATUS.name())) {
-                        return new String(body, StandardCharsets.UTF_8)
-                                .replace("\"role\":\"front\"", "\"role\":\"hidden\"")
-                                .getBytes(StandardCharsets.UTF_8);
-                    }
                     if (path.endsWith(RestoreBatch.LOAD_OPERATION)
                             && !target.runSuccessfully("query", EDGE_QUERY).isBlank()
                             && !isResponseLost.getAndSet(true)) {
@@ -266,6 +258,7 @@ class LoadAndRestoreTargetTest {
                 .contains("2", "4", "9")
                 .doesNotContain("3")
                 .doesNotHaveDuplicates();
+        assertThat(isResponseLost).isTrue();
         assertThat(result.errorOutput()).contains("has written the edge");
     }
 
