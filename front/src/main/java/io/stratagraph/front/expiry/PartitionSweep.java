@@ -30,6 +30,9 @@ final class PartitionSweep {
 
     private static final int MAX_ATTEMPTS_PER_CURSOR = 3;
 
+    /** After repeated failures, a sweep yields to other front servers for this many leases. */
+    private static final int YIELDED_LEASE_COUNT = 8;
+
     private final ExpirySweeper sweeper;
     private final int partition;
     private final ExpiryPacing pacing = new ExpiryPacing();
@@ -46,6 +49,8 @@ final class PartitionSweep {
     private byte[] cursor = new byte[Integer.BYTES];
     private long passRemovedCount;
     private int failedRoundCount;
+    private long yieldEndNanos;
+    private long leaseEndNanos;
 
     PartitionSweep(ExpirySweeper sweeper, int partition) {
         RandomGenerator random = sweeper.loop.getRandom();
@@ -54,6 +59,8 @@ final class PartitionSweep {
         this.priority = random.nextLong();
         this.element = random.nextBoolean() ? Element.VERTEX : Element.EDGE;
         random.nextBytes(cursor);
+        this.yieldEndNanos = sweeper.loop.getNanos();
+        this.leaseEndNanos = yieldEndNanos;
     }
 
     void runRound() {
@@ -63,7 +70,12 @@ final class PartitionSweep {
                 .thenCompose(lease -> adoptAbandonedDrops(lease, startNanos + idleNanos)
                         .thenCompose(_ -> {
                             OptionalLong nowMillis = sweeper.getConfirmedMillis();
-                            return lease.isGranted() && nowMillis.isPresent()
+                            if (lease.isGranted()) {
+                                leaseEndNanos = startNanos + sweeper.options.getLeaseNanos();
+                            }
+                            // The leader refuses a lower priority even to the holder, until its lease ends.
+                            boolean hasLease = lease.isGranted() || (isYielding() && leaseEndNanos - startNanos > 0);
+                            return hasLease && nowMillis.isPresent()
                                     ? removeExpired(nowMillis.getAsLong(), lease.addedElementCount())
                                     : CompletableFuture.completedFuture(idleNanos);
                         }));
@@ -83,12 +95,21 @@ final class PartitionSweep {
                 });
     }
 
-    /** A front server that cannot confirm the time yields to any that can. */
+    private boolean isYielding() {
+        return yieldEndNanos - sweeper.loop.getNanos() > 0;
+    }
+
+    /**
+     * A front server without a confirmed time yields to any with one, also if its cluster map has no rule, since that map may be
+     * outdated. Among equals in that, one whose rounds have failed yields.
+     */
+    private long computePriority() {
+        long rank = (sweeper.getConfirmedMillis().isPresent() ? 2L : 0L) + (isYielding() ? 0 : 1);
+        return rank == 3 ? priority : Long.MIN_VALUE + (rank << Integer.SIZE) + (priority >>> Integer.SIZE);
+    }
+
     private CompletableFuture<Lease> acquireLease(long deadlineNanos) {
-        boolean isPaused = sweeper.getConfirmedMillis().isEmpty()
-                && !sweeper.view.getMap().schema().expiryRules().isEmpty();
-        LeaseRequest request =
-                new LeaseRequest(partition, isPaused ? Long.MIN_VALUE : priority, sweeper.options.getLeaseNanos());
+        LeaseRequest request = new LeaseRequest(partition, computePriority(), sweeper.options.getLeaseNanos());
         return sweeper.view
                 .getRouter()
                 .callLeader(partition, ExpiryMethods.ACQUIRE_LEASE, request, deadlineNanos, Lease::redirect);
@@ -174,6 +195,8 @@ final class PartitionSweep {
                 && sweeper.getConfirmedMillis().isPresent()) {
             LOG.warn("Expiry of partition={} is delayed: {}", partition, error.getMessage());
         }
-        failedRoundCount++;
+        if (++failedRoundCount >= MAX_ATTEMPTS_PER_CURSOR) {
+            yieldEndNanos = sweeper.loop.getNanos() + YIELDED_LEASE_COUNT * sweeper.options.getLeaseNanos();
+        }
     }
 }

@@ -8,12 +8,18 @@ import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.schema.ExpiryRule;
 import io.stratagraph.model.schema.SchemaSpec;
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.expiry.ExpiryMethods;
+import io.stratagraph.simulation.SimulatedNode;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Expiry and interrupted drops end in time, whatever the sizes of the edges and the number of drops. */
 class VertexRemovalTest {
@@ -64,6 +70,57 @@ class VertexRemovalTest {
         assertThat(front.listExpiryNotices()).singleElement().asString().contains("restore is unfinished");
     }
 
+    /** The priorities are random, so each seed decides anew which front server has the leases at first. */
+    @ParameterizedTest
+    @CsvSource({"1, true", "1, false", "2, false"})
+    void expiresWhileAFrontServerReachesOnlyAMinority(long seed, boolean knowsRule) {
+        IndexCluster seeded = new IndexCluster(seed, 6, 1);
+        Front healthy = seeded.addFront(false);
+        Front isolated = seeded.addFront(false);
+        healthy.applySchema(knowsRule ? EXPIRY : new SchemaSpec(List.of(), List.of()));
+        healthy.startExpiry();
+        isolated.run(isolated.view::getTimestamp);
+        isolated.startExpiry();
+        seeded.runForSeconds(10);
+        SimulatedNode metadataLeader = seeded.getLeader(ClusterMap.METADATA_PARTITION);
+        SimulatedNode reachable = seeded.storageNodes.get(seeded.storageNodes.indexOf(metadataLeader) == 0 ? 1 : 0);
+        seeded.simulation
+                .getNetwork()
+                .partition(
+                        List.of(isolated.node),
+                        seeded.storageNodes.stream()
+                                .filter(node -> !node.equals(reachable))
+                                .toList());
+
+        healthy.applySchema(EXPIRY);
+        healthy.addVertices(100, _ -> OLD_MILLIS);
+        seeded.runForSeconds(60);
+
+        assertThat(listVertexIds(healthy)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void expiresWhileAFrontServerRenewsLeasesButCannotScan(long seed) {
+        IndexCluster seeded = new IndexCluster(seed, 6, 1);
+        Front healthy = seeded.addFront(false);
+        Front failing = seeded.addFront(false);
+        healthy.applySchema(EXPIRY);
+        healthy.startExpiry();
+        failing.run(failing.view::getTimestamp);
+        failing.startExpiry();
+        seeded.runForSeconds(10);
+        seeded.hold(
+                ExpiryMethods.SCAN,
+                message -> message.getSource().equals(failing.node)
+                        || message.getTarget().equals(failing.node));
+
+        healthy.addVertices(100, _ -> OLD_MILLIS);
+        seeded.runForSeconds(90);
+
+        assertThat(listVertexIds(healthy)).isEmpty();
+    }
+
     private void addEdge(long localId, int propertyCount, int valueLength) {
         Map<String, Object> properties = new TreeMap<>();
         IntStream.range(0, propertyCount).forEach(index -> properties.put("page" + index, "x".repeat(valueLength)));
@@ -72,6 +129,10 @@ class VertexRemovalTest {
     }
 
     private List<Long> listVertexIds() {
+        return listVertexIds(front);
+    }
+
+    private static List<Long> listVertexIds(Front front) {
         return Front.getIds(front.search(reader -> reader.planSearch(Front.createQuery()), Integer.MAX_VALUE));
     }
 }
