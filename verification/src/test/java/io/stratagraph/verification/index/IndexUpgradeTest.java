@@ -4,6 +4,7 @@ import static io.stratagraph.verification.index.Front.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stratagraph.front.admin.schema.SchemaStore;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.ClaimKey;
@@ -17,6 +18,7 @@ import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.model.value.GremlinValues;
+import io.stratagraph.protocol.admin.ApplyOptions;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.storage.StorageMethods;
 import io.stratagraph.runtime.Futures;
@@ -64,6 +66,23 @@ class IndexUpgradeTest {
 
         finishUpgrade();
         assertSearchesMatch(values);
+    }
+
+    @Test
+    void keepsADroppingIndexUntilItsReplacementOnAllLabelsIsReady() {
+        SchemaSpec.Index text = Front.createIndex("description", IndexType.TEXT, false);
+        front.installLiteralSchema(Front.createIndex(KEY, IndexType.STRING, true), text);
+        front.addVertices(2, id -> "value" + id);
+        SchemaSpec.Index onAllLabels = new SchemaSpec.Index("", KEY, IndexType.STRING, true);
+        front.run(() -> new SchemaStore(front.view)
+                .apply(new SchemaSpec(List.of(onAllLabels, text), List.of()), ApplyOptions.ALLOW_DROP));
+
+        front.startUpgrader();
+        cluster.runForSeconds(10);
+
+        assertThatThrownBy(() -> front.set(0, "value1")).hasMessageStartingWith("CONSTRAINT_VIOLATION");
+        assertThat(front.applySchema(onAllLabels, text)).isEmpty();
+        cluster.simulation.runUntil(front::isUpgraded);
     }
 
     @Test

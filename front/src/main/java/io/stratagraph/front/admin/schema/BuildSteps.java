@@ -137,6 +137,18 @@ final class BuildSteps {
                         : schemas.removeDroppingIndexes(schema).thenApply(_ -> true));
     }
 
+    static boolean hasRemovableDrops(Schema schema) {
+        return schema.indexes().stream().anyMatch(IndexDefinition::isDropping) && !needsDroppingIndex(schema);
+    }
+
+    /** Returns whether a dropping index still keeps values unique that a building index with a wider or narrower label covers. */
+    private static boolean needsDroppingIndex(Schema schema) {
+        return schema.withoutRebuilds().indexes().stream()
+                .filter(IndexDefinition::isBuilding)
+                .anyMatch(building -> schema.indexes().stream()
+                        .anyMatch(index -> index.isDropping() && index.overlapsUniqueIndex(building)));
+    }
+
     /** A partition refuses a scan as retryable until it has resolved every transaction of an earlier schema. */
     private CompletableFuture<Boolean> testSettled(int partitionId, Schema schema) {
         PostingScan scan = new PostingScan(runtime, view, partitionId, schema.version(), List.of());

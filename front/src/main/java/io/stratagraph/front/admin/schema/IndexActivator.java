@@ -76,7 +76,7 @@ public final class IndexActivator {
     public CompletableFuture<BuildProgress> advance(byte[] continuation) {
         Backfill backfill = decodeContinuation(continuation);
         return schemas.read().thenCompose(schema -> {
-            if (schema.indexes().stream().anyMatch(IndexDefinition::isDropping) && !needsDroppingIndex(schema)) {
+            if (BuildSteps.hasRemovableDrops(schema)) {
                 return finishDrops(schema, continuation);
             }
             List<IndexDefinition> building = schema.withoutRebuilds().indexes().stream()
@@ -92,14 +92,6 @@ public final class IndexActivator {
             }
             return steps.getStatusesByShard().thenCompose(statuses -> advanceIfBuilt(building, statuses));
         });
-    }
-
-    /** Returns whether a dropping index still keeps values unique that a building index with a wider or narrower label covers. */
-    private static boolean needsDroppingIndex(Schema schema) {
-        return schema.withoutRebuilds().indexes().stream()
-                .filter(IndexDefinition::isBuilding)
-                .anyMatch(building -> schema.indexes().stream()
-                        .anyMatch(index -> index.isDropping() && index.overlapsUniqueIndex(building)));
     }
 
     private CompletableFuture<BuildProgress> pollEdgeOrders(List<EdgeOrder> orders) {

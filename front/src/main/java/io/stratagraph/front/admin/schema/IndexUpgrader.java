@@ -105,7 +105,7 @@ public final class IndexUpgrader implements AutoCloseable {
     }
 
     private CompletableFuture<Void> runStep(Schema schema) {
-        if (schema.indexes().stream().anyMatch(IndexDefinition::isDropping)) {
+        if (BuildSteps.hasRemovableDrops(schema)) {
             return steps.removeSettledDrops(schema)
                     .thenCompose(isSettled -> loop.delay(isSettled ? 0 : POLL_DELAY_NANOS));
         }
