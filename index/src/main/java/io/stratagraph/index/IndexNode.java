@@ -133,7 +133,7 @@ public final class IndexNode implements AutoCloseable {
                 IndexMethods.GET_STATUS,
                 (peer, shardId) ->
                         CompletableFuture.completedFuture(getReplica(shardId).getStatus()));
-        rpc.registerOneWay(
+        rpc.register(
                 IndexMethods.REBUILD, (peer, shardId) -> getReplica(shardId).rebuild());
         rpc.register(AuditMethods.OPEN, (peer, key) -> getAudits(key).open(key));
         rpc.register(

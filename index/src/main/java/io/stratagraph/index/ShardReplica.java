@@ -7,11 +7,13 @@ import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.ShardPlacement;
 import io.stratagraph.protocol.index.IntentBatch;
+import io.stratagraph.protocol.index.PostingScan;
 import io.stratagraph.protocol.index.ReplicaStatus;
 import io.stratagraph.protocol.index.SearchPage;
 import io.stratagraph.protocol.index.SearchRequest;
 import io.stratagraph.protocol.index.SearchResponse;
 import io.stratagraph.runtime.Cancellable;
+import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeRuntime;
 import java.util.ArrayList;
@@ -163,11 +165,32 @@ final class ShardReplica implements IntentPuller.Listener {
         }
     }
 
-    /** Discards all postings and positions. */
-    void rebuild() {
-        LOG.info("Rebuilding shard={} on request", shardId);
-        followers.values().forEach(follower -> follower.restartAfter(0));
-        discardIndexes();
+    /** Discards all postings and positions, once each partition has shown that this replica can scan it. */
+    CompletableFuture<Void> rebuild() {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        // A task, unlike a callback, takes the node out of service if it throws.
+        Futures.collectAll(followers.keySet().stream().map(this::probeScan).toList())
+                .whenComplete((_, error) -> runtime.getLoop().execute(() -> {
+                    if (error != null || closed) {
+                        result.completeExceptionally(StratagraphException.retryable(
+                                "Not rebuilt, because the replica cannot read from storage: "
+                                        + (error == null
+                                                ? "it has closed"
+                                                : Futures.unwrap(error).getMessage())));
+                        return;
+                    }
+                    LOG.info("Rebuilding shard={} on request", shardId);
+                    followers.values().forEach(follower -> follower.restartAfter(0));
+                    discardIndexes();
+                    result.complete(null);
+                }));
+        return result;
+    }
+
+    private CompletableFuture<Void> probeScan(int partitionId) {
+        PostingScan scan = new PostingScan(
+                runtime, view, partitionId, view.getMap().schema().version(), List.of());
+        return scan.digestPage(1, Map.of()).whenComplete((_, _) -> scan.close()).thenAccept(_ -> {});
     }
 
     @Override

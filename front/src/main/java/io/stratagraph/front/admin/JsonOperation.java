@@ -41,6 +41,15 @@ public final class JsonOperation {
                         .thenApply(Json::toBytes));
     }
 
+    /** Like the other {@code ofCancellable}, for a command that ignores the request body. */
+    public static <R> AdminOperation ofCancellable(
+            AdminMethod<Void, R> method, Role requiredRole, Function<Runnable, CompletableFuture<R>> handler) {
+        return new AdminOperation(
+                method.name(),
+                requiredRole,
+                (_, context) -> handler.apply(context::throwIfCancelled).thenApply(Json::toBytes));
+    }
+
     /** Creates a command of which only the response is JSON. */
     static <R> AdminOperation ofText(
             AdminMethod<String, R> method, Role requiredRole, Function<String, CompletableFuture<R>> handler) {

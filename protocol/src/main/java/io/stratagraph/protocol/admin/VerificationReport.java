@@ -28,7 +28,7 @@ public record VerificationReport(
      * One replica of one shard.
      *
      * @param lagRecordCount the intent records from before the start that it had not applied
-     * @param error why it is unreachable
+     * @param error why it is unreachable, or why a repair did not rebuild it
      */
     public record Replica(
             int shard,
@@ -36,7 +36,11 @@ public record VerificationReport(
             State state,
             long lagRecordCount,
             List<Difference> differences,
-            @Nullable String error) {}
+            @Nullable String error) {
+        public Replica withError(@Nullable String newError) {
+            return new Replica(shard, node, state, lagRecordCount, differences, newError);
+        }
+    }
 
     /**
      * How one index of a replica differs from storage.

@@ -41,7 +41,7 @@ public final class IndexMethods {
     public static final RpcMethod<Integer, ReplicaStatus> GET_STATUS =
             RpcMethod.of(75, "index.getStatus", Integer.class, ReplicaStatus.class);
 
-    /** Takes a shard id. The replica discards its postings and builds them again from storage. */
+    /** Takes a shard id. The replica discards its postings and builds them again. It refuses unless it can read each of its partitions. */
     public static final RpcMethod<Integer, Void> REBUILD = RpcMethod.of(76, "index.rebuild", Integer.class, Void.class);
 
     private IndexMethods() {}

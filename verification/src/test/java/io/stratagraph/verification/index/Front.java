@@ -289,7 +289,11 @@ public final class Front {
     }
 
     RepairReport repair() {
-        return run(new IndexRepairer(runtime, view)::repair);
+        return simulation.await(startRepair(() -> {}));
+    }
+
+    CompletableFuture<RepairReport> startRepair(Runnable cancellationCheck) {
+        return startOperation(() -> new IndexRepairer(runtime, view).repair(cancellationCheck));
     }
 
     <Q, R> CompletableFuture<R> startCall(SimulatedNode target, RpcMethod<Q, R> method, Q request) {

@@ -281,6 +281,7 @@ class SchemaChangeTest {
         front.run(
                 () -> new SchemaStore(front.view).apply(new SchemaSpec(List.of(), List.of()), ApplyOptions.ALLOW_DROP));
         assertThatThrownBy(() -> front.set(1, "value2")).hasMessageStartingWith("CONSTRAINT_VIOLATION");
+        assertThat(front.listNotices()).singleElement().asString().contains("is dropping", "run it again");
 
         assertThat(front.applySchema()).isEmpty();
 

@@ -18,6 +18,7 @@ public final class IndexOperations {
                 JsonOperation.of(AdminProtocol.VERIFY_INDEX, Role.ADMIN, new IndexVerifier(runtime, view)::verify),
                 JsonOperation.of(
                         AdminProtocol.VERIFY_SHARD, Role.ADMIN, new IndexVerifier(runtime, view)::verifyOneShard),
-                JsonOperation.of(AdminProtocol.REPAIR_INDEX, Role.ADMIN, new IndexRepairer(runtime, view)::repair));
+                JsonOperation.ofCancellable(
+                        AdminProtocol.REPAIR_INDEX, Role.ADMIN, new IndexRepairer(runtime, view)::repair));
     }
 }

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Makes every reachable replica match storage. It first replays the intent records that replicas lack, which also
@@ -27,32 +28,27 @@ import java.util.concurrent.TimeUnit;
 public final class IndexRepairer {
     private static final int REPLAY_BATCH_BYTES = 128 << 10;
     private static final long PULL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-    private static final long POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final EventLoop loop;
     private final ClusterView view;
     private final ReplicaClient client;
     private final IndexVerifier verifier;
+    private final ReplicaRebuilder rebuilder;
 
     public IndexRepairer(NodeRuntime runtime, ClusterView view) {
         this.loop = runtime.getLoop();
         this.view = view;
         this.client = new ReplicaClient(runtime, view);
         this.verifier = new IndexVerifier(runtime, view);
+        this.rebuilder = new ReplicaRebuilder(runtime, view);
     }
 
-    public CompletableFuture<RepairReport> repair() {
+    /** Runs {@code cancellationCheck}, which may throw, before each rebuild. */
+    public CompletableFuture<RepairReport> repair(Runnable cancellationCheck) {
         return view.getTimestamp()
                 .thenCompose(timestamp -> replayAll())
-                .thenCompose(replayedCount -> verifier.verify().thenCompose(before -> {
-                    List<Replica> different = before.replicas().stream()
-                            .filter(replica -> replica.state() == State.DIFFERENT)
-                            .toList();
-                    CompletableFuture<VerificationReport> after = different.isEmpty()
-                            ? CompletableFuture.completedFuture(before)
-                            : rebuildInTurn(different).thenCompose(ignored -> verifier.verify());
-                    return after.thenApply(report -> new RepairReport(replayedCount, different, report));
-                }));
+                .thenCompose(replayedCount -> verifier.verify()
+                        .thenCompose(before -> rebuildDifferent(before, replayedCount, cancellationCheck)));
     }
 
     private CompletableFuture<Long> replayAll() {
@@ -109,19 +105,41 @@ public final class IndexRepairer {
                                 : null);
     }
 
-    private CompletableFuture<Void> rebuildInTurn(List<Replica> replicas) {
+    /** Rebuilds the different replicas of {@code before} in turn. One that fails gets the cause as its error in the report. */
+    private CompletableFuture<RepairReport> rebuildDifferent(
+            VerificationReport before, long replayedCount, Runnable cancellationCheck) {
+        List<Replica> rebuilt = new ArrayList<>();
+        List<Replica> failed = new ArrayList<>();
         CompletableFuture<Void> result = CompletableFuture.completedFuture(null);
-        for (Replica replica : replicas) {
-            result = result.thenCompose(ignored -> client.call(replica.node(), IndexMethods.REBUILD, replica.shard()))
-                    .thenCompose(ignored -> waitUntilRebuilt(replica));
+        for (Replica replica : before.replicas()) {
+            if (replica.state() == State.DIFFERENT) {
+                result = result.thenRun(cancellationCheck)
+                        .thenCompose(_ -> rebuilder
+                                .rebuildReplica(replica.shard(), replica.node(), cancellationCheck)
+                                .handle((_, error) -> error == null
+                                        ? rebuilt.add(replica)
+                                        : failed.add(replica.withError(
+                                                Futures.unwrap(error).getMessage()))))
+                        .thenAccept(_ -> {});
+            }
         }
-        return result;
+        return result.thenCompose(_ -> rebuilt.isEmpty() && failed.isEmpty()
+                        ? CompletableFuture.completedFuture(before)
+                        : verifier.verify())
+                .thenApply(after -> new RepairReport(replayedCount, rebuilt, addFailures(after, failed)));
     }
 
-    private CompletableFuture<Void> waitUntilRebuilt(Replica replica) {
-        return client.getStatus(replica.node(), replica.shard())
-                .thenCompose(status -> status.rebuilding()
-                        ? loop.delay(POLL_DELAY_NANOS).thenCompose(ignored -> waitUntilRebuilt(replica))
-                        : CompletableFuture.completedFuture(null));
+    /** A replica whose rebuild failed stays different in the report, unless it has become exact. */
+    private static VerificationReport addFailures(VerificationReport report, List<Replica> failed) {
+        return VerificationReport.of(
+                report.postingCount(),
+                Stream.concat(report.replicas().stream(), report.rebuilding().stream())
+                        .map(replica -> failed.stream()
+                                .filter(failure -> replica.state() != State.EXACT
+                                        && failure.shard() == replica.shard()
+                                        && failure.node().equals(replica.node()))
+                                .findAny()
+                                .orElse(replica))
+                        .toList());
     }
 }

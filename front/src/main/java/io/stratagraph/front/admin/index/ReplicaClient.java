@@ -51,7 +51,7 @@ public final class ReplicaClient {
         runtime.getRpc().send(view.getRouter().getAddress(nodeName), method, request);
     }
 
-    private <Q, R> CompletableFuture<R> call(String nodeName, RpcMethod<Q, R> method, Q request, long timeoutNanos) {
+    <Q, R> CompletableFuture<R> call(String nodeName, RpcMethod<Q, R> method, Q request, long timeoutNanos) {
         Supplier<CompletableFuture<R>> attempt =
                 () -> runtime.getRpc().call(view.getRouter().getAddress(nodeName), method, request, timeoutNanos);
         return attempt.get()

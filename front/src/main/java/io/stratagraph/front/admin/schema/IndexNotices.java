@@ -33,9 +33,10 @@ public final class IndexNotices {
         List<String> notices = new ArrayList<>();
         List<CompletableFuture<List<String>>> duplicateNotices = new ArrayList<>();
         for (IndexDefinition index : view.getMap().schema().indexes()) {
-            if (index.isBuilding() && !view.getMap().schema().isRebuild(index)) {
-                notices.add("Index %s is building. Unless `schema apply` is still running, run it again."
-                        .formatted(index.getName()));
+            if (index.isDropping()
+                    || (index.isBuilding() && !view.getMap().schema().isRebuild(index))) {
+                notices.add("Index %s is %s. Unless `schema apply` is still running, run it again."
+                        .formatted(index.getName(), index.isDropping() ? "dropping" : "building"));
             }
             if (index.isBuilding() || index.isDropping()) {
                 continue;
