@@ -14,7 +14,7 @@ Members tell such a node to exit when it announces itself as a metadata replica,
 feature version 3. Lower recovery epochs are not rejected, because a metadata partition on old disks has one too.
 
 **Cost.** One more flush of the state store per change of a decommission. A front server or index node stores no map: one that starts
-with an outdated `--metadata` list while such nodes run can follow them until they exit.
+with an outdated `--metadata` list while such nodes run can follow them until they exit, which a [later fix](bug-recheck-cluster-5-front-follows-decommissioned-nodes.md) narrows.
 
 **Tests.** `DataLossConsentTest.decommissionedMajorityThatReturnsHasNoEffect`, with and without the message, which failed before the
 fix.

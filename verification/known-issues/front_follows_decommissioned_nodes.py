@@ -1,8 +1,9 @@
-"""A front server must ignore decommissioned nodes that return.
+"""A front server that has not seen a decommission must ignore the decommissioned nodes that return.
 
-After a full stop, two decommissioned nodes (on hosts that have not rebooted) and the front server start 10 s before the members, all with unchanged options.
-Control: --control gives the members and the front server the current --metadata list.
+After a full stop, two decommissioned nodes (on hosts that have not rebooted) and a front server with an empty data directory start 10 s before the members, all with unchanged options.
+Controls: --control gives the members and the front server the current --metadata list, and --keep-directory keeps the front server's data directory.
 """
+import shutil
 import sys
 import time
 
@@ -26,11 +27,13 @@ def main():
             node.delete_restart_record()
             if "--control" in sys.argv:
                 node.options["metadata"] = deployment.format_metadata_list()
-        for node in [*lost_nodes, deployment.nodes["front1"], deployment.nodes["index1"]]:
+        if "--keep-directory" not in sys.argv:
+            shutil.rmtree(deployment.nodes["front1"].directory)
+        for node in [*lost_nodes, deployment.nodes["front1"]]:
             node.start()
         time.sleep(10)
         read, write = (deployment.create_client().send_query(script, evaluationTimeout=3000) for script in ("g.V().label()", "g.addV('later').count()"))
-        for node in deployment.list_nodes("storage"):
+        for node in [*deployment.list_nodes("storage"), deployment.nodes["index1"]]:
             node.start()
         assert deployment.wait_until_ready()
         time.sleep(3)

@@ -13,6 +13,7 @@ import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.protocol.admin.AdminMethod;
 import io.stratagraph.protocol.admin.Json;
 import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.ExpelledNodesFile;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeStatus;
@@ -72,7 +73,8 @@ public final class FrontServer implements AutoCloseable {
     /** Throws if {@code options} would expose the server, or name a file that cannot be read. */
     public FrontServer(List<NettyRuntime> runtimes, NodeConfig config, ServerOptions options) throws IOException {
         this.lanes = runtimes.stream()
-                .map(runtime -> runtime.callAndWait(() -> createLane(runtime, config, options)))
+                .map(runtime -> runtime.callAndWait(
+                        () -> createLane(runtime, runtime.equals(runtimes.getFirst()), config, options)))
                 .toList();
         this.storageMonitor = runtimes.getFirst()
                 .callAndWait(() -> new StorageMonitor(
@@ -95,8 +97,14 @@ public final class FrontServer implements AutoCloseable {
                 .register(runtimes.getFirst().getMeterRegistry());
     }
 
-    private Lane createLane(NettyRuntime runtime, NodeConfig config, ServerOptions options) {
+    private Lane createLane(NettyRuntime runtime, boolean isFirst, NodeConfig config, ServerOptions options) {
         ClusterView view = new ClusterView(runtime, config);
+        if (runtime.hasDataDirectory()) {
+            ExpelledNodesFile file = ExpelledNodesFile.loadInto(runtime, view);
+            if (isFirst) {
+                file.startRecording();
+            }
+        }
         TransactionManager transactions =
                 new TransactionManager(runtime, view, options.forwardsIntents(), options.readPolicy());
         Map<String, AdminOperation> operations = AdminOperations.create(runtime, view, transactions).stream()

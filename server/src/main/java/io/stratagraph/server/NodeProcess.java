@@ -54,9 +54,9 @@ final class NodeProcess {
         ProcessMetrics.register(process.getMeterRegistry(), config.node());
     }
 
-    void startFront(int laneCount, ServerOptions options) throws IOException {
+    void startFront(@Nullable Path dataDirectory, int laneCount, ServerOptions options) throws IOException {
         List<NettyRuntime> lanes =
-                process.createRuntime("lane", null, laneCount).getLoopRuntimes();
+                process.createStatelessRuntime("lane", dataDirectory, laneCount).getLoopRuntimes();
         FrontServer server = new FrontServer(lanes, config, options);
         process.startAdminServer(getAdminAddress(), server::fetchHealthProblem);
         CompletableFuture<Void> warmedUp = startWarmUp(null);

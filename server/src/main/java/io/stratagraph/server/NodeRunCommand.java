@@ -61,7 +61,11 @@ public final class NodeRunCommand implements Callable<Integer> {
     @Option(names = "--admin-port", required = true, paramLabel = "PORT", description = "Serves /health and /metrics.")
     private int adminPort;
 
-    @Option(names = "--data-directory", paramLabel = "D", description = "Required for storage and index nodes.")
+    @Option(
+            names = "--data-directory",
+            paramLabel = "D",
+            description =
+                    "Required for storage and index nodes. A front server keeps the names of decommissioned nodes in it.")
     private @Nullable Path dataDirectory;
 
     @Option(
@@ -211,7 +215,10 @@ public final class NodeRunCommand implements Callable<Integer> {
         try {
             switch (role) {
                 case FRONT ->
-                    process.startFront(laneCount, front.toServerOptions(listenHost, port, security.getClientAccess()));
+                    process.startFront(
+                            dataDirectory,
+                            laneCount,
+                            front.toServerOptions(listenHost, port, security.getClientAccess()));
                 case STORAGE ->
                     process.startStorage(
                             requireDataDirectory(),

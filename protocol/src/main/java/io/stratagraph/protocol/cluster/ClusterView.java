@@ -347,7 +347,11 @@ public final class ClusterView implements AutoCloseable {
 
     /** Until the next map arrives, ignores the nodes that {@code knownMap} lists as lost or removed. */
     public void ignoreExpelledNodes(ClusterMap knownMap) {
-        expelledNodes.update(knownMap);
+        ignoreExpelledNodes(ExpelledNodes.NameList.of(knownMap));
+    }
+
+    void ignoreExpelledNodes(ExpelledNodes.NameList list) {
+        expelledNodes.update(list);
     }
 
     boolean isExpelled(String nodeName) {
@@ -425,7 +429,7 @@ public final class ClusterView implements AutoCloseable {
         LOG.debug("Installing cluster map version={}", newMap.version());
         addresses.update(map, newMap, reachedNodes);
         map = newMap;
-        expelledNodes.update(newMap);
+        ignoreExpelledNodes(newMap);
         hintedReplicas.clear();
         if (newMap.isPlaced()) {
             router.update(newMap);

@@ -1,5 +1,6 @@
 package io.stratagraph.protocol.cluster;
 
+import io.stratagraph.model.ClusterId;
 import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
@@ -11,8 +12,18 @@ import java.util.List;
  * they elect a leader of the abandoned history. So nothing that they say is used, and they are told to exit.
  */
 final class ExpelledNodes {
+    /** The names apply only in {@code clusterId}, because a front server's directory may be reused for another cluster. */
+    record NameList(ClusterId clusterId, List<String> names) {
+        static final NameList EMPTY = new NameList(ClusterId.UNASSIGNED, List.of());
+
+        static NameList of(ClusterMap map) {
+            List<String> names = map.listExpelledNames();
+            return names.isEmpty() ? EMPTY : new NameList(map.clusterId(), names);
+        }
+    }
+
     private final NodeRuntime runtime;
-    private List<String> names = List.of();
+    private NameList list = NameList.EMPTY;
 
     ExpelledNodes(NodeRuntime runtime) {
         this.runtime = runtime;
@@ -27,12 +38,13 @@ final class ExpelledNodes {
         });
     }
 
-    void update(ClusterMap map) {
-        names = map.listExpelledNames();
+    void update(NameList newList) {
+        list = newList;
     }
 
     boolean contains(String name) {
-        return names.contains(name);
+        return list.names().contains(name)
+                && list.clusterId().equals(runtime.getRpc().getMembership().getClusterId());
     }
 
     /** Tells the process at {@code address} to exit if it is the node {@code name}, and that is expelled. */

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The real {@link NodeRuntime}: one loop with its RPC endpoint and, for a stateful node, a data directory. */
+/** The real {@link NodeRuntime}: one loop with its RPC endpoint and, optionally, a data directory. */
 public final class NettyRuntime implements NodeRuntime, DiskContext {
     private static final Logger LOG = LoggerFactory.getLogger(NettyRuntime.class);
     private static final byte[] HEAP_EXHAUSTED_MESSAGE =
@@ -92,6 +92,10 @@ public final class NettyRuntime implements NodeRuntime, DiskContext {
         return rpc;
     }
 
+    public boolean hasDataDirectory() {
+        return disk != null;
+    }
+
     @Override
     public Disk getDisk() {
         return requireStateful(disk);
@@ -125,7 +129,7 @@ public final class NettyRuntime implements NodeRuntime, DiskContext {
 
     /** An aborted task may have left replicated state half-changed, so a stateful node must not go on. */
     private void handleUncaught(Throwable error) {
-        if (disk != null || error instanceof OutOfMemoryError) {
+        if (node.isStateful() || error instanceof OutOfMemoryError) {
             try {
                 failNode("Unexpected %s on the event loop of %s; restart the node".formatted(error, name), error);
             } catch (OutOfMemoryError e) {

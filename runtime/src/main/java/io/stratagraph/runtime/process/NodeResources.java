@@ -5,5 +5,9 @@ import io.stratagraph.runtime.net.RpcTransport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What the loops of one node share. */
-record NodeResources(RpcTransport transport, @Nullable DataDirectory dataDirectory, List<NettyRuntime> runtimes) {}
+/** What the loops of one node share. A front server is not stateful, even with a {@code dataDirectory}. */
+record NodeResources(
+        RpcTransport transport,
+        @Nullable DataDirectory dataDirectory,
+        boolean isStateful,
+        List<NettyRuntime> runtimes) {}

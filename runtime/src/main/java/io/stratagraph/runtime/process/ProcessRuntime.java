@@ -104,15 +104,22 @@ public final class ProcessRuntime implements AutoCloseable {
         return createRuntime(name, dataDirectory, 1);
     }
 
-    /** Starts the loops of a node, and returns the runtime of the first. A front server has no {@code dataDirectory}. */
+    /** Starts the loops of a node, and returns the runtime of the first. It is stateful if it has a {@code dataDirectory}. */
     public NettyRuntime createRuntime(String name, @Nullable Path dataDirectory, int loopCount) {
+        return createRuntime(name, dataDirectory, dataDirectory != null, loopCount);
+    }
+
+    /** Starts the loops of a front server, which keeps no replicated state in {@code dataDirectory}. */
+    public NettyRuntime createStatelessRuntime(String name, @Nullable Path dataDirectory, int loopCount) {
+        return createRuntime(name, dataDirectory, false, loopCount);
+    }
+
+    private NettyRuntime createRuntime(String name, @Nullable Path dataDirectory, boolean isStateful, int loopCount) {
         NodeResources node = new NodeResources(
                 new RpcTransport(
-                        security,
-                        rpcMetrics,
-                        options.maxSendInterval().toNanos(),
-                        dataDirectory != null && loopCount > 1),
+                        security, rpcMetrics, options.maxSendInterval().toNanos(), isStateful && loopCount > 1),
                 dataDirectory == null ? null : new DataDirectory(dataDirectory, registry),
+                isStateful,
                 new CopyOnWriteArrayList<>());
         nodes.add(node);
         TimeGauge.builder(
@@ -122,7 +129,7 @@ public final class ProcessRuntime implements AutoCloseable {
                         RpcTransport::getSendIntervalNanos)
                 .description("The least time between two request frames to one peer")
                 .register(registry);
-        double heapShare = dataDirectory == null ? STATELESS_REQUEST_SHARE : STATEFUL_REQUEST_SHARE;
+        double heapShare = isStateful ? STATEFUL_REQUEST_SHARE : STATELESS_REQUEST_SHARE;
         long requestMemoryBytes = (long) (Runtime.getRuntime().maxMemory() * heapShare / loopCount);
         for (MemoryPool pool : MemoryPool.createPools(loopCount, requestMemoryBytes)) {
             node.runtimes()

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.Decommission;
+import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.cluster.Outage;
 import io.stratagraph.protocol.cluster.Outage.Cause;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
@@ -271,14 +274,7 @@ class DataLossConsentTest {
     @ValueSource(booleans = {false, true})
     void decommissionedMajorityThatReturnsHasNoEffect(boolean isNoticeLost) {
         startCluster(3);
-        List<String> lostNames = List.of("storage1", "storage2");
-        lostNames.forEach(name -> cluster.machines.get(name).kill());
-        cluster.simulation.runFor(Duration.ofSeconds(5));
-        cluster.acceptDataLoss("storage1", "storage2");
-        cluster.addNode();
-        cluster.addNode();
-        cluster.decommission("storage1", "storage2");
-        cluster.waitUntilSettled();
+        List<String> lostNames = replaceKilledMajority();
         ClusterMap recovered = cluster.getMap();
 
         cluster.simulation
@@ -297,6 +293,65 @@ class DataLossConsentTest {
         assertThat(lostNames).allMatch(name -> cluster.machines.get(name).isRunning() == isNoticeLost);
         cluster.takeLongestCommitGap();
         assertThat(cluster.takeLongestCommitGap()).isLessThan(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void restartedFrontServerIgnoresADecommissionedMajority() {
+        startCluster(3);
+        SimulatedNode front = cluster.simulation.addNode("front2");
+        cluster.startFront(front);
+        List<String> lostNames = replaceKilledMajority();
+        List<Decommission> decommissions = cluster.getMap().decommissions();
+        List<String> memberNames = List.of("storage3", "storage4", "storage5");
+
+        cluster.simulation
+                .getNetwork()
+                .addInterceptor(message -> message.getMethod().id() == EXPEL_NODE_METHOD_ID);
+        memberNames.forEach(name -> cluster.machines.get(name).crash());
+        front.crash();
+        lostNames.forEach(cluster::startNode);
+        ClusterView view = cluster.startFront(front);
+        ClusterView viewWithoutFile = cluster.createView("front3");
+        viewWithoutFile.start();
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(viewWithoutFile.getMap().getNodes(NodeRole.STORAGE))
+                .as("the decommissioned nodes have a leader")
+                .hasSize(3);
+        assertThat(view.isReady()).isFalse();
+        memberNames.forEach(cluster::startNode);
+        cluster.simulation.runUntil(view::isReady, Duration.ofSeconds(30));
+        assertThat(view.getMap().decommissions()).isEqualTo(decommissions);
+    }
+
+    @Test
+    void decommissionsOfAnotherClusterDoNotConcernAFrontServer() {
+        startCluster(3);
+        SimulatedNode front = cluster.simulation.addNode("front2");
+        cluster.startFront(front);
+        replaceKilledMajority();
+        front.crash();
+        ElasticCluster other = new ElasticCluster(2, 3, 3);
+        SimulatedNode reusedFront = other.simulation.addNode("front2");
+        reusedFront.restoreDisk(front.captureDisk());
+
+        ClusterView view = other.startFront(reusedFront);
+        other.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(view.getMap().clusterId()).isEqualTo(other.getMap().clusterId());
+    }
+
+    /** Returns the names of the decommissioned nodes, whose disks and restart records are intact. */
+    private List<String> replaceKilledMajority() {
+        List<String> lostNames = List.of("storage1", "storage2");
+        lostNames.forEach(name -> cluster.machines.get(name).kill());
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        cluster.acceptDataLoss("storage1", "storage2");
+        cluster.addNode();
+        cluster.addNode();
+        cluster.decommission("storage1", "storage2");
+        cluster.waitUntilSettled();
+        return lostNames;
     }
 
     private void startCluster(int storageCount) {

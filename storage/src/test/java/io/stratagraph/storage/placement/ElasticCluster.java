@@ -12,6 +12,7 @@ import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.Decommission;
+import io.stratagraph.protocol.cluster.ExpelledNodesFile;
 import io.stratagraph.protocol.cluster.MajorityRecovery;
 import io.stratagraph.protocol.cluster.MajorityRecovery.Progress;
 import io.stratagraph.protocol.cluster.NodeConfig;
@@ -138,6 +139,15 @@ final class ElasticCluster {
     ClusterView createView(String name) {
         SimulatedNode machine = simulation.addNode(name);
         return new ClusterView(machine.start(), createConfig(machine, NodeRole.FRONT));
+    }
+
+    /** Starts the view of a front server that has a data directory on {@code machine}. */
+    ClusterView startFront(SimulatedNode machine) {
+        NodeRuntime runtime = machine.start();
+        ClusterView frontView = new ClusterView(runtime, createConfig(machine, NodeRole.FRONT));
+        ExpelledNodesFile.loadInto(runtime, frontView).startRecording();
+        frontView.start(() -> NodeStatus.of(true));
+        return frontView;
     }
 
     /** Does what one poll of {@code node decommission} does, and returns whether the node is removed. */

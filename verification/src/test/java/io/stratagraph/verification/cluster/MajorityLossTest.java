@@ -97,6 +97,25 @@ class MajorityLossTest {
         }
     }
 
+    @Test
+    void restartedFrontServerIgnoresADecommissionedMajority() throws Exception {
+        try (TestCluster test = startCluster("cluster", 5, 3)) {
+            LocalCluster cluster = test.getCluster();
+            cluster.killNode("storage1");
+            cluster.killNode("storage2");
+            test.runSuccessfully("node", "decommission", "storage1", "storage2", "--accept-data-loss");
+            for (String name : List.of("front1", "index1", "storage3", "storage4", "storage5")) {
+                cluster.stopNode(name);
+            }
+
+            for (String name : List.of("storage1", "storage2", "front1")) {
+                cluster.launchNode(name);
+            }
+
+            waitForOutput(test, "of voters=[storage3]", "schema", "show");
+        }
+    }
+
     private TestCluster startCluster(String name, int storageCount, int replicaCount) throws Exception {
         return TestCluster.start(
                 directory.resolve(name),
@@ -145,7 +164,12 @@ class MajorityLossTest {
     }
 
     static void waitForStatus(TestCluster test, String expected) throws InterruptedException {
-        while (!test.runCommand("cluster", "status").toString().contains(expected)) {
+        waitForOutput(test, expected, "cluster", "status");
+    }
+
+    private static void waitForOutput(TestCluster test, String expected, String... arguments)
+            throws InterruptedException {
+        while (!test.runCommand(arguments).toString().contains(expected)) {
             Thread.sleep(100);
         }
     }

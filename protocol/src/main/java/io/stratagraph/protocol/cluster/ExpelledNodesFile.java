@@ -1,0 +1,50 @@
+package io.stratagraph.protocol.cluster;
+
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.codec.typed.Codecs;
+import io.stratagraph.protocol.cluster.ExpelledNodes.NameList;
+import io.stratagraph.runtime.NodeRuntime;
+
+/** The file in which a front server or index node, which stores no cluster map, keeps the {@link ExpelledNodes} across a restart. */
+public final class ExpelledNodesFile {
+    private static final int FORMAT_VERSION = 1;
+    private static final Codec<NameList> CODEC =
+            Codecs.forType(NameList.class).withFormatVersion("expelled-nodes file", FORMAT_VERSION);
+
+    private final ClusterView view;
+    private final RecordFile<NameList> file;
+    private NameList storedList;
+    private boolean isWriting;
+
+    private ExpelledNodesFile(NodeRuntime runtime, ClusterView view) {
+        this.view = view;
+        this.file = new RecordFile<>(runtime, "expelled-nodes", CODEC);
+        this.storedList = file.readValue().orElse(NameList.EMPTY);
+    }
+
+    /** Makes {@code view}, which must not have started, ignore the stored nodes until its first map arrives. */
+    public static ExpelledNodesFile loadInto(NodeRuntime runtime, ClusterView view) {
+        ExpelledNodesFile opened = new ExpelledNodesFile(runtime, view);
+        view.ignoreExpelledNodes(opened.storedList);
+        return opened;
+    }
+
+    /** Keeps the file up to date with the view's maps. One view per process does so. */
+    public void startRecording() {
+        view.addListener(_ -> writeIfChanged());
+    }
+
+    private void writeIfChanged() {
+        ClusterMap map = view.getMap();
+        NameList list = NameList.of(map);
+        if (isWriting || !map.recovery().isMapConfirmed() || list.equals(storedList)) {
+            return;
+        }
+        isWriting = true;
+        file.writeValue(list).thenRun(() -> {
+            isWriting = false;
+            storedList = list;
+            writeIfChanged();
+        });
+    }
+}
