@@ -14,7 +14,7 @@ No test file or deliberate bug was deleted.
 | `TransactionSessionTest` | As strict. Python's failed commit must now raise, and a new row keeps the case of an unidentified client | Read |
 | `WireFormatTest` | As strict for the request id, which now comes from the header | Read |
 | `RecoveryTraceTest` | As strict. It gives the consent that old disks now need, and a new test requires the refusal before it | Read |
-| The simulator's `OperatorClient` | **Slightly weaker.** It repeats its consent until the first read after a lost majority, so a needless second request for consent passes. The checks of the data and the timeouts are unchanged | Read |
+| The simulator's `OperatorClient` | Restored after this review. It had repeated its consent until the first read after a lost majority. It now consents a second time only for a rebooted sole voter, as the manual requires | Its author ran 300 seeds with `--lose-majority` |
 | `skip-upsert-claim-write.patch` | Same bug. `PhantomTest` must catch it instead of random seeds, because validated searches mask it after finalization | Ran `PhantomTest` without the patch |
 | `exclude-range-bounds.patch` | Same bug in moved code | Read |
 | `ReadRoutingTest` | Stricter | Ran |
@@ -43,7 +43,7 @@ Three checks that were added after 0.2.0 were changed again. All were only read.
 | 07574880, bec7778b | `FrontHealthTest`, warm-up requests | Restored; `WarmUpTest` now requires zero errors | Read |
 | ff68e389 | `DifferentialTest`, resends | Restored | Read |
 | 508b644d | `IndexTraceTest` | No weakening of the rule under test. Without the wait, the replica under test is still exact, and the other one's audit ends with `RETRYABLE` | Ran without the wait |
-| fd43e449 | `MembershipFaults` | **Still weakened.** The last `--metadata` voter is never replaced, since a restarted front server could not find the cluster | Read |
+| fd43e449 | `MembershipFaults` | Restored after this review. The last `--metadata` voter is replaced too, and the operator then updates that list, as the manual requires | Its author ran the simulator |
 | 0618bbe4 | `StressGraph` | Restored | Read |
 | ee492543 | `HeavyQuerySchedulerTest`, growth | Replaced by a narrower range: 40 MiB to 48 MiB plus two tasks. The old upper bound fails by 168,352 bytes. At 500 requests/s the lane is in the documented tier of 8 MiB/s | Ran both |
 | 0d20c00f | `HeavyQuerySchedulerTest`, pacing | **Still weakened,** by design: moderate queries on a mixed lane are not paced | Ran the current test |

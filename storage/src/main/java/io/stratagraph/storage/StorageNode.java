@@ -15,6 +15,7 @@ import io.stratagraph.protocol.cluster.WaiverProtocol.Inventory;
 import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.transaction.TransactionKey;
 import io.stratagraph.protocol.transaction.TransactionStatus;
+import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.raft.RaftHost;
 import io.stratagraph.raft.RaftOptions;
 import io.stratagraph.raft.wal.LogAssignment;
@@ -159,6 +160,14 @@ public final class StorageNode implements AutoCloseable {
         return findOwner(partition)
                 .map(loop -> loop.partitions.findAppliedStatus(partition, key))
                 .orElse(null);
+    }
+
+    /** Returns the Raft groups of all loops, so it is only for simulation. */
+    public List<RaftGroup> listGroups() {
+        return loops.stream()
+                .flatMap(loop -> loop.findServices().stream())
+                .flatMap(loop -> loop.raftHost.getGroups().stream())
+                .toList();
     }
 
     /** Returns the reason why {@code /health} must fail, if there is one. */

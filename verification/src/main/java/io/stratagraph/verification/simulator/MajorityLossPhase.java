@@ -81,7 +81,7 @@ final class MajorityLossPhase {
         CompletableFuture<Baseline> baseline = operator.callWithRetries(front -> readBaseline(front, lostEpoch));
         clients.holdAttemptsAfter(lostEpoch, baseline.thenAccept(graph -> commits.ignoreEpochsBefore(graph.epoch())));
         CompletableFuture<Void> recovered = new CompletableFuture<>();
-        operator.keepAcceptingDataLoss(loss::getLostNodes, recovered::isDone);
+        operator.acceptRebootsOfSoleVoters(loss::getLostNodes, recovered::isDone);
         FaultInjector faults = new FaultInjector(cluster, false, log);
         faults.scheduleFaults(random.nextInt(MAX_RECOVERY_FAULT_COUNT + 1), RECOVERY_FAULT_PERIOD);
         sendRequestsFor(RECOVERY_FAULT_PERIOD);

@@ -11,11 +11,13 @@ import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.cluster.NodeStatus;
 import io.stratagraph.protocol.cluster.PeerMonitor;
+import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.storage.StorageNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -52,6 +54,10 @@ public final class ClusterNode {
     public void installRelease(VersionRange featureVersions) {
         config = new NodeConfig(
                 config.node(), config.metadataVoters(), config.shape(), config.cacheBytes(), featureVersions);
+    }
+
+    void setMetadataVoters(Map<String, NodeAddress> metadataVoters) {
+        config = new NodeConfig(config.node(), metadataVoters, config.shape(), config.cacheBytes(), config.featureVersions());
     }
 
     /** Starts a process unless one is running or the node is retired. A storage node draws its loop count anew. */

@@ -5,9 +5,11 @@ import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.Decommission;
 import io.stratagraph.protocol.cluster.MajorityRecovery;
 import io.stratagraph.protocol.cluster.Outage;
+import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.simulation.Simulation;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -44,28 +46,41 @@ public final class OperatorClient {
 
     /** Runs {@code node decommission} for {@code lostNodes} and {@code cluster recover}, both with {@code --accept-data-loss}. */
     public CompletableFuture<?> acceptDataLoss(Supplier<List<String>> lostNodes, Consumer<Outage> outageListener) {
-        return callWithRetries(front -> pollWithConsent(front, lostNodes.get(), outageListener))
-                .thenCompose(_ -> Futures.collectAll(lostNodes.get().stream()
-                        .map(nodeName -> decommissionNode(nodeName, lostNodes))
-                        .toList()));
-    }
-
-    /** Repeats {@code cluster recover --accept-data-loss} until {@code isDone}, since a later fault can make the cluster ask again. */
-    public void keepAcceptingDataLoss(Supplier<List<String>> lostNodes, BooleanSupplier isDone) {
-        callWithRetries(front -> isDone.getAsBoolean()
-                ? CompletableFuture.completedFuture(null)
-                : pollWithConsent(front, lostNodes.get(), _ -> {}).thenRun(() -> {
-                    throw StratagraphException.retryable("No partition waits for consent");
-                }));
-    }
-
-    private CompletableFuture<Void> pollWithConsent(
-            FrontProcess front, List<String> lostNodes, Consumer<Outage> outageListener) {
         List<Integer> partitions = IntStream.range(
                         ClusterMap.METADATA_PARTITION,
                         cluster.getLayout().shape().partitionCount())
                 .boxed()
                 .toList();
+        return callWithRetries(front -> pollWithConsent(front, lostNodes.get(), partitions, outageListener))
+                .thenCompose(_ -> Futures.collectAll(lostNodes.get().stream()
+                        .map(nodeName -> decommissionNode(nodeName, lostNodes))
+                        .toList()));
+    }
+
+    /**
+     * Until {@code isDone}, gives the only second consent that the manual requires: for a partition whose sole voter has rebooted.
+     * Any other partition that asks again keeps waiting, which fails the seed.
+     */
+    public void acceptRebootsOfSoleVoters(Supplier<List<String>> lostNodes, BooleanSupplier isDone) {
+        callWithRetries(front -> isDone.getAsBoolean()
+                ? CompletableFuture.completedFuture(null)
+                : pollWithConsent(front, lostNodes.get(), listPartitionsOfRecoveringSoleVoters(), _ -> {}).thenRun(() -> {
+                    throw StratagraphException.retryable("No partition waits for consent");
+                }));
+    }
+
+    private List<Integer> listPartitionsOfRecoveringSoleVoters() {
+        return cluster.getNodes().stream()
+                .map(ClusterNode::findStorage)
+                .filter(Objects::nonNull)
+                .flatMap(storage -> storage.listGroups().stream())
+                .filter(group -> !group.isActive() && group.getConfiguration().voters().size() == 1)
+                .map(RaftGroup::getGroupId)
+                .toList();
+    }
+
+    private CompletableFuture<Void> pollWithConsent(
+            FrontProcess front, List<String> lostNodes, List<Integer> partitions, Consumer<Outage> outageListener) {
         return pollRecovery(front, lostNodes, partitions, outageListener)
                 .thenCompose(_ -> pollRecovery(front, List.of(), partitions, outageListener));
     }

@@ -24,7 +24,7 @@ public final class SimulatedCluster {
 
     private final Simulation simulation;
     private final SimulatedLayout layout;
-    private final Map<String, NodeAddress> metadataVoters = new LinkedHashMap<>();
+    private Map<String, NodeAddress> metadataVoters = new LinkedHashMap<>();
     private final List<ClusterNode> nodes = new ArrayList<>();
     private final Map<String, ClusterNode> nodesEverAdded = new HashMap<>();
 
@@ -98,6 +98,14 @@ public final class SimulatedCluster {
 
     public boolean isConfiguredVoter(ClusterNode node) {
         return metadataVoters.containsKey(node.toString());
+    }
+
+    /** Changes the {@code --metadata} option of every process that starts from now on. */
+    public void replaceConfiguredVoter(ClusterNode voter, ClusterNode successor) {
+        metadataVoters = new LinkedHashMap<>(metadataVoters);
+        metadataVoters.remove(voter.toString());
+        metadataVoters.put(successor.toString(), successor.getMachine().getAddress());
+        nodes.forEach(node -> node.setMetadataVoters(metadataVoters));
     }
 
     public Simulation getSimulation() {

@@ -63,19 +63,29 @@ final class MembershipFaults {
         return () -> {};
     }
 
-    /** A restarted front server finds the cluster only through its {@code --metadata} option, which no fault updates. */
+    /** A restarted front server finds the cluster only through {@code --metadata}, so the operator must then update that list. */
     private boolean isLastConfiguredVoter(ClusterNode victim) {
         return cluster.getNodes().stream()
                 .filter(cluster::isConfiguredVoter)
                 .allMatch(node -> node.equals(victim) || leavingNodes.contains(node));
     }
 
+    private ClusterNode findRemainingStorageNode(ClusterNode victim) {
+        return cluster.getNodes(NodeRole.STORAGE).stream()
+                .filter(node -> !node.equals(victim) && !leavingNodes.contains(node))
+                .findFirst()
+                .orElseThrow();
+    }
+
     /** A running node counts as lost too, because it is declared lost if another fault takes it down meanwhile. */
     private @Nullable Runnable replaceNode(ClusterNode victim, Runnable failure) {
         boolean isMember = cluster.getReadyFronts().stream()
                 .anyMatch(front -> front.view().getMap().findNode(victim.toString()) != null);
-        if (!isMember || isLastConfiguredVoter(victim) || !budget.canLose(victim) || addNode(victim) == null) {
+        if (!isMember || !budget.canLose(victim) || addNode(victim) == null) {
             return null;
+        }
+        if (cluster.isConfiguredVoter(victim) && isLastConfiguredVoter(victim)) {
+            cluster.replaceConfiguredVoter(victim, findRemainingStorageNode(victim));
         }
         budget.reserve(victim);
         victim.getMachine().expectFailure("was decommissioned");
