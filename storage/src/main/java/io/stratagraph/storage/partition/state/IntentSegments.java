@@ -115,7 +115,7 @@ record IntentSegments(PartitionKeys keys, KeyValueStore store) {
 
     IllegalStateException createMissingRecordError(long position, long trimmedPosition) {
         return new IllegalStateException(
-                "The intent record at position=%d of partition=%d is missing, with trimmedPosition=%d"
+                "The intent record at position=%d of partition=%d is missing, with trimmedPosition=%d. The replica is damaged: restart the node with an empty data directory, and then run `graph verify`"
                         .formatted(position, keys.partition(), trimmedPosition));
     }
 
