@@ -6,8 +6,13 @@
 
 **Cause.** `RecordFile` was written after the scenario had last run.
 
-**Fix.** The message says that the file is corrupt. A stack trace can still follow the last message; a later run showed it on an index node.
+**Fix.** The message says that the file is corrupt.
+
+A later run showed a stack trace after the last message of an index node. Other threads run until the JVM halts, and log the failures that
+follow from the first, so the process now discards their output once it logs its exit. A thread that reported a second failure could also
+throw before the first was visible, and the start then ended as an "unexpected error"; it now waits for the first.
 
 **Cost.** None.
 
-**Tests.** `NodeExitTest.namesACorruptFileInItsLastMessage`, which failed before.
+**Tests.** `NodeExitTest.namesACorruptFileInItsLastMessage`, which failed before. `NodeMainTest.logsNothingAfterTheCauseOfItsExit`
+and `ProcessRuntimeTest.failureIsVisibleToEveryThreadThatReportsOne`.

@@ -26,19 +26,20 @@ public final class NodeMain {
     private NodeMain() {}
 
     public static void main(String[] arguments) {
+        ExitLogFilter logFilter = ExitLogFilter.installFilter();
         limitAddressCache();
         HeapPreToucher.start();
         Runtime.getRuntime().addShutdownHook(new Thread(NodeMain::logSignal));
         CommandLine commandLine = CommandSyntax.configureParser(new CommandLine(new NodeRunCommand()))
                 .setCommandName("stratagraph node run")
-                .setExecutionExceptionHandler((error, _, _) -> logFailure(error));
+                .setExecutionExceptionHandler((error, _, _) -> logFailure(error, logFilter));
         commandLine.getCommandSpec().mixinStandardHelpOptions(true).version(CommandSyntax.VERSION);
         int exitStatus;
         try {
             exitStatus = commandLine.execute(arguments);
         } catch (Error error) {
             // Without an exit, the threads that have started would keep the process alive.
-            exitStatus = logFailure(error);
+            exitStatus = logFailure(error, logFilter);
         }
         System.exit(exitStatus);
     }
@@ -57,7 +58,8 @@ public final class NodeMain {
                 .forEach(name -> LOG.info("Exiting: received signal={}", name.replace(SIGNAL_THREAD_SUFFIX, "")));
     }
 
-    private static int logFailure(Throwable error) {
+    private static int logFailure(Throwable error, ExitLogFilter logFilter) {
+        logFilter.muteOtherThreads();
         Throwable cause = Futures.unwrap(error);
         Optional<String> message = CommandException.describeFailure(cause);
         if (message.isPresent()) {

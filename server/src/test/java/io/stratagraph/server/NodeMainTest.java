@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.util.Environment;
+import org.slf4j.LoggerFactory;
 
 class NodeMainTest {
     @TempDir
@@ -23,6 +24,21 @@ class NodeMainTest {
             Thread.sleep(1_100);
             System.out.println(InetAddress.getAllByName("peer")[0].getHostAddress());
         }
+    }
+
+    /** Logs a stack trace from another thread while the node exits. */
+    static final class LateLogProbe {
+        public static void main(String[] arguments) {
+            Runtime.getRuntime()
+                    .addShutdownHook(new Thread(() -> LoggerFactory.getLogger(LateLogProbe.class)
+                            .error("A handler failed", new IllegalStateException())));
+            NodeMain.main(arguments);
+        }
+    }
+
+    @Test
+    void logsNothingAfterTheCauseOfItsExit() throws Exception {
+        assertThat(runFailingNode(List.of(), LateLogProbe.class)).endsWith("no such file or directory\n");
     }
 
     @Test
@@ -60,10 +76,14 @@ class NodeMainTest {
     }
 
     private String runFailingNode(List<String> options) throws Exception {
+        return runFailingNode(options, NodeMain.class);
+    }
+
+    private String runFailingNode(List<String> options, Class<?> mainClass) throws Exception {
         return ChildJvm.run(
                 1,
                 options,
-                NodeMain.class.getName(),
+                mainClass.getName(),
                 "--role=storage",
                 "--name=storage1",
                 "--port=1",

@@ -442,7 +442,8 @@ public final class ClusterView implements AutoCloseable {
             try {
                 List.copyOf(listeners).forEach(listener -> listener.accept(newMap));
             } catch (RuntimeException e) {
-                runtime.failNode("Cannot apply cluster map version=%d: %s".formatted(newMap.version(), e.getMessage()), e);
+                runtime.failNode(
+                        "Cannot apply cluster map version=%d: %s".formatted(newMap.version(), e.getMessage()), e);
             }
         }
     }

@@ -70,6 +70,7 @@ public final class ProcessRuntime implements AutoCloseable {
     private final List<NodeResources> nodes = new CopyOnWriteArrayList<>();
     private final AtomicBoolean isOutOfService = new AtomicBoolean();
     private final CompletableFuture<String> failure = new CompletableFuture<>();
+    private final Object failureLock = new Object();
     private @Nullable RocksEnvironment rocksEnvironment;
     private @Nullable AdminServer adminServer;
 
@@ -208,9 +209,12 @@ public final class ProcessRuntime implements AutoCloseable {
 
     void fail(String message, @Nullable Throwable cause) {
         nodes.forEach(node -> node.transport().stop());
-        if (isOutOfService.compareAndSet(false, true)) {
-            LOG.error("The node is out of service: {}", message, cause);
-            failure.complete(message);
+        // A second caller goes on to throw, and whoever catches that must already see the failure.
+        synchronized (failureLock) {
+            if (isOutOfService.compareAndSet(false, true)) {
+                LOG.error("The node is out of service: {}", message, cause);
+                failure.complete(message);
+            }
         }
     }
 

@@ -27,8 +27,13 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -244,6 +249,26 @@ class ProcessRuntimeTest {
             assertThat(sendGet(admin, "/health", "localhost"))
                     .startsWith("HTTP/1.1 503")
                     .contains("disk is full");
+        }
+    }
+
+    @Test
+    void failureIsVisibleToEveryThreadThatReportsOne() {
+        for (int round = 0; round < 20; round++) {
+            try (ProcessRuntime process = new ProcessRuntime(OPTIONS);
+                    ExecutorService threads = Executors.newFixedThreadPool(2)) {
+                Phaser start = new Phaser(2);
+                Supplier<Boolean> report = () -> {
+                    start.arriveAndAwaitAdvance();
+                    process.fail("disk is corrupt", null);
+                    return process.getFailure().isDone();
+                };
+
+                assertThat(List.of(
+                                CompletableFuture.supplyAsync(report, threads),
+                                CompletableFuture.supplyAsync(report, threads)))
+                        .allMatch(CompletableFuture::join);
+            }
         }
     }
 

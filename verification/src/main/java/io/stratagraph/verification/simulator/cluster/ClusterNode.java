@@ -57,7 +57,8 @@ public final class ClusterNode {
     }
 
     void setMetadataVoters(Map<String, NodeAddress> metadataVoters) {
-        config = new NodeConfig(config.node(), metadataVoters, config.shape(), config.cacheBytes(), config.featureVersions());
+        config = new NodeConfig(
+                config.node(), metadataVoters, config.shape(), config.cacheBytes(), config.featureVersions());
     }
 
     /** Starts a process unless one is running or the node is retired. A storage node draws its loop count anew. */

@@ -64,9 +64,10 @@ public final class OperatorClient {
     public void acceptRebootsOfSoleVoters(Supplier<List<String>> lostNodes, BooleanSupplier isDone) {
         callWithRetries(front -> isDone.getAsBoolean()
                 ? CompletableFuture.completedFuture(null)
-                : pollWithConsent(front, lostNodes.get(), listPartitionsOfRecoveringSoleVoters(), _ -> {}).thenRun(() -> {
-                    throw StratagraphException.retryable("No partition waits for consent");
-                }));
+                : pollWithConsent(front, lostNodes.get(), listPartitionsOfRecoveringSoleVoters(), _ -> {})
+                        .thenRun(() -> {
+                            throw StratagraphException.retryable("No partition waits for consent");
+                        }));
     }
 
     private List<Integer> listPartitionsOfRecoveringSoleVoters() {
@@ -74,7 +75,8 @@ public final class OperatorClient {
                 .map(ClusterNode::findStorage)
                 .filter(Objects::nonNull)
                 .flatMap(storage -> storage.listGroups().stream())
-                .filter(group -> !group.isActive() && group.getConfiguration().voters().size() == 1)
+                .filter(group ->
+                        !group.isActive() && group.getConfiguration().voters().size() == 1)
                 .map(RaftGroup::getGroupId)
                 .toList();
     }
