@@ -1,5 +1,6 @@
 package io.stratagraph.verification.cluster;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__.V;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -104,6 +105,14 @@ class MajorityLossTest {
             cluster.killNode("storage1");
             cluster.killNode("storage2");
             test.runSuccessfully("node", "decommission", "storage1", "storage2", "--accept-data-loss");
+            Path file = cluster.getDirectory()
+                    .resolve(cluster.getNode("front1").dataDirectory())
+                    .resolve("files/expelled-nodes");
+            while (!Files.exists(file)
+                    || !Files.readString(file, ISO_8859_1).contains("storage1")
+                    || !Files.readString(file, ISO_8859_1).contains("storage2")) {
+                Thread.sleep(100);
+            }
             for (String name : List.of("front1", "index1", "storage3", "storage4", "storage5")) {
                 cluster.stopNode(name);
             }
@@ -116,10 +125,18 @@ class MajorityLossTest {
         }
     }
 
+    /** A rebuild of {@code storage3}, while a slow host keeps it down, would save the writes that are meant to be lost. */
     private TestCluster startCluster(String name, int storageCount, int replicaCount) throws Exception {
+        ClusterLayout layout =
+                ClusterLayout.createSmall(1, storageCount, 1, replicaCount, TestCluster.findFreeBasePort());
         return TestCluster.start(
                 directory.resolve(name),
-                ClusterLayout.createSmall(1, storageCount, 1, replicaCount, TestCluster.findFreeBasePort()));
+                new ClusterLayout(
+                        layout.frontCount(),
+                        layout.shape(),
+                        layout.basePort(),
+                        layout.memoryBytes(),
+                        List.of("--rebuild-delay=300")));
     }
 
     /** Writes while {@code storage3} is down, kills {@code storage1} and {@code storage2}, and starts the former. */
