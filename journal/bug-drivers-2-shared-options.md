@@ -9,6 +9,11 @@ Found by an independent model that tested the stock drivers.
 **Fix.** The server cannot tell such writes from resends, but it sees the precondition. It refuses a write of these drivers
 whose key, or else whose isolation level, is not its first option.
 
-**Cost.** A program that sets another option first must swap the calls. Go and .NET are not checked.
+A second independent model found the same fault with the real Go driver: 5 payments were acknowledged and 1 stored, and 50 of 50 write skews
+committed. .NET has the same line, and gets the same check. Go's map has no order, so there the option must be alone in its strategy.
 
-**Test.** `TransactionSessionTest.refusesAnOptionThatTheDriverSharesWithOtherRequests`.
+**Cost.** A program that sets another option first must swap the calls. A Go program that combines options must use `WithStrategies()`.
+The .NET driver was only read.
+
+**Test.** `TransactionSessionTest.refusesAnOptionThatTheDriverSharesWithOtherRequests`, and
+`DriverArgumentCheckTest.refusesAnOptionThatGoOrDotNetMayShareWithOtherRequests`.

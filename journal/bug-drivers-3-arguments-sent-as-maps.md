@@ -9,7 +9,10 @@ Found by an independent model that tested the stock drivers.
 **Fix.** `DriverArgumentCheck` refuses these two maps from that driver where they are values. Converting them was not chosen:
 the members of the set are lost, and the other map may be meant.
 
-**Cost.** A JavaScript program that means such a map must write it in a script. A `Set` in a binding is recognized only in
-`within()` and `without()`.
+**Cost.** A JavaScript program that means such a map must write it in a script.
 
-**Test.** `TransactionSessionTest.refusesTheMapsThatJavaScriptSendsForASetOrALong`.
+**The first fix was too narrow.** A second independent model passed the `Set` in other bindings, `inject()` and `withSideEffect()`. Those are
+now all checked, except a binding that a step takes as its map of properties. A request that computes the maps of `mergeV()` or `mergeE()`
+may have empty maps inside its input, since rows such as `{onMatch: {}}` are common. A `Set` in such a row, or in `constant()`, is not recognized.
+
+**Test.** `TransactionSessionTest.refusesTheMapsThatJavaScriptSendsForASetOrALong`, and `DriverArgumentCheckTest`.

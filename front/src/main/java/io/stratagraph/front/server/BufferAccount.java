@@ -3,7 +3,7 @@ package io.stratagraph.front.server;
 import io.stratagraph.runtime.work.MemoryAccount;
 import io.stratagraph.runtime.work.MemoryPool;
 
-/** Charges the bytes of a request that is still arriving. Unlike a {@link MemoryAccount}, it stays usable after an eviction. */
+/** Charges the bytes of a request that is still arriving, or of a held response. Unlike a {@link MemoryAccount}, it stays usable after an eviction. */
 final class BufferAccount {
     static final ClientError REFUSAL =
             ClientError.of(MemoryCharges.createPressureError("the request that was being read"));

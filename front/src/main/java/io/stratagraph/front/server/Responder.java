@@ -12,6 +12,7 @@ import io.stratagraph.model.StratagraphException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -57,6 +58,11 @@ abstract class Responder {
     /** Sends the final message, or a partial one without waiting for the socket. */
     abstract void send(ByteBuf message);
 
+    /** Like {@link #send}, for the message that ends the results. */
+    void sendFinal(ByteBuf message) {
+        send(message);
+    }
+
     abstract void sendError(ClientError error);
 
     /** Records that the request belongs to a transaction which a later request ends. Thread-safe. */
@@ -82,7 +88,15 @@ abstract class Responder {
     /** Sends the remaining results of {@link #encodeMessages}, as one message if the protocol has no partial ones. */
     final void sendLastMessages(Collection<ByteBuf> messages) {
         if (isStreaming() || messages.size() == 1) {
-            messages.forEach(this::send);
+            Iterator<ByteBuf> remaining = messages.iterator();
+            while (remaining.hasNext()) {
+                ByteBuf message = remaining.next();
+                if (remaining.hasNext()) {
+                    send(message);
+                } else {
+                    sendFinal(message);
+                }
+            }
         } else {
             send(format.joinResponses(encodeResults(List.of(), true), messages));
         }

@@ -34,6 +34,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.tinkerpop.gremlin.process.traversal.GraphOp;
 import org.apache.tinkerpop.gremlin.util.Tokens;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the Gremlin Server protocol on one WebSocket. Requests run concurrently, and reading pauses while the client
@@ -54,8 +55,14 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     private final SaslGate gate;
     private final DriverProfile driver;
 
-    private WebSocketHandler(ClientConnection connection, SaslGate gate, DriverProfile driver) {
-        this.driver = driver;
+    /** Null unless the client is TinkerPop's Python driver. Other Python clients send concurrent requests. */
+    private final @Nullable PythonResponseGate responseGate;
+
+    private WebSocketHandler(ClientConnection connection, SaslGate gate, String userAgent) {
+        this.driver = DriverProfile.fromUserAgent(userAgent, true);
+        this.responseGate = driver.language() == DriverProfile.Language.PYTHON && DriverProfile.namesDriver(userAgent)
+                ? new PythonResponseGate(connection)
+                : null;
         this.connection = connection;
         this.gate = gate;
     }
@@ -73,12 +80,11 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
             throw StratagraphException.invalidRequest("invalid WebSocket handshake: " + e.getMessage());
         }
         connection.markWebSocket();
-        DriverProfile driver = DriverProfile.fromUserAgent(request.headers().get(HttpHeaderNames.USER_AGENT, ""), true);
         context.pipeline()
                 .addLast(
                         new FrameBatcher(),
                         new WebSocketFrameAggregator(MAX_FRAME_BYTES),
-                        new WebSocketHandler(connection, gate, driver))
+                        new WebSocketHandler(connection, gate, request.headers().get(HttpHeaderNames.USER_AGENT, "")))
                 .remove(context.handler())
                 .remove(HttpRequestReader.class);
         if (gate.getLogin() == null) {
@@ -95,10 +101,19 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
             case TextWebSocketFrame _ -> handleMessage(context, frame.content(), true);
             case PingWebSocketFrame _ ->
                 connection.write(new PongWebSocketFrame(frame.content().retain()));
+            case PongWebSocketFrame _ when responseGate != null -> responseGate.handlePong(frame.content());
             case CloseWebSocketFrame _ ->
                 connection.writeAndTrack(frame.retain()).thenRun(connection::close);
             default -> {}
         }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (responseGate != null) {
+            responseGate.discardHeldFrame();
+        }
+        context.fireChannelInactive();
     }
 
     private void handleMessage(ChannelHandlerContext context, ByteBuf message, boolean text) {
@@ -138,7 +153,9 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     private void dispatchMessage(ChannelHandlerContext context, WireFormat format, ByteBuf message, boolean text) {
         UUID refusedId = connection.getLane().dispatcher().refuseBeforeDecoding(connection, format, message);
         if (refusedId != null) {
-            new FrameResponder(format, refusedId, false, text).sendError(RequestDispatcher.OVERLOADED);
+            new FrameResponder(format, refusedId, false, text)
+                    .useResponseGate()
+                    .sendError(RequestDispatcher.OVERLOADED);
             return;
         }
         connection
@@ -167,7 +184,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
                         format,
                         message,
                         error,
-                        new FrameResponder(format, requestId, false, text)::sendError);
+                        new FrameResponder(format, requestId, false, text).useResponseGate()::sendError);
     }
 
     private void dispatchRequest(
@@ -177,6 +194,10 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
         FrameResponder responder = new FrameResponder(format, request.id(), bytecode, text);
         responder.sendsUnreadableError =
                 driver.language() == DriverProfile.Language.PYTHON && request.isOperation(GraphOp.TX_COMMIT);
+        if (request.arguments().get(Tokens.ARGS_SESSION) == null) {
+            // A session has a connection of its own, on which CommitFailureGuard relies on unread responses.
+            responder.useResponseGate();
+        }
         Login login = Objects.requireNonNull(gate.getLogin());
         if (!login.isValid()) {
             // The Java driver cannot respond to a second challenge, but it authenticates again on a new connection.
@@ -224,9 +245,17 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
         /** Set for a commit of the Python driver; see {@link CommitFailureGuard}. */
         private boolean sendsUnreadableError;
 
+        /** The request's number in {@code responseGate}, or 0 if its frames are written directly. */
+        private long requestNumber;
+
         FrameResponder(WireFormat format, UUID requestId, boolean asTraversers, boolean text) {
             super(format, driver, requestId, asTraversers);
             this.text = text && format instanceof GraphSonFormat;
+        }
+
+        FrameResponder useResponseGate() {
+            requestNumber = responseGate == null ? 0 : responseGate.startRequest();
+            return this;
         }
 
         @Override
@@ -241,12 +270,25 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
 
         @Override
         void send(ByteBuf message) {
-            connection.write(createFrame(message));
+            sendFrame(createFrame(message), false);
+        }
+
+        @Override
+        void sendFinal(ByteBuf message) {
+            sendFrame(createFrame(message), true);
         }
 
         @Override
         void sendError(ClientError error) {
-            send(sendsUnreadableError ? encodeUnreadable(error) : encodeError(error));
+            sendFinal(sendsUnreadableError ? encodeUnreadable(error) : encodeError(error));
+        }
+
+        private void sendFrame(WebSocketFrame frame, boolean isFinal) {
+            if (responseGate == null || requestNumber == 0) {
+                connection.write(frame);
+            } else {
+                responseGate.sendFrame(requestNumber, frame, isFinal);
+            }
         }
 
         private WebSocketFrame createFrame(ByteBuf message) {

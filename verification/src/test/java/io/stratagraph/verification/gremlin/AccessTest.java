@@ -20,6 +20,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.WebSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,10 +29,13 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLException;
 import org.apache.tinkerpop.gremlin.driver.Channelizer;
@@ -44,6 +48,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A front server with TLS and one user per role, named after the role. */
 @Tag("cluster")
@@ -217,6 +222,35 @@ class AccessTest {
         assertThat(response.statusCode()).isEqualTo(401);
         assertThat(HttpProbe.JSON.readTree(response.body()).get("requestId").asText())
                 .startsWith("UNKNOWN_OUTCOME: ");
+    }
+
+    /** Without credentials, the Go driver takes the challenge for an empty result. It reports any other status as an error. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void refusesAGoDriverWithoutCredentials() throws Exception {
+        CompletableFuture<String> response = new CompletableFuture<>();
+        WebSocket socket = https.client()
+                .newWebSocketBuilder()
+                .header("User-Agent", "app Gremlin-Go.3.8.1")
+                .buildAsync(
+                        URI.create("wss://localhost:" + cluster.getEndpoint(0).port()), new WebSocket.Listener() {
+                            @Override
+                            public CompletionStage<?> onText(WebSocket source, CharSequence data, boolean last) {
+                                response.complete(data.toString());
+                                return null;
+                            }
+                        })
+                .join();
+        try {
+            socket.sendText(
+                            "{\"requestId\": \"%s\", \"op\": \"eval\", \"args\": {\"gremlin\": \"g.addV()\"}}"
+                                    .formatted(new UUID(0, 1)),
+                            true)
+                    .join();
+            assertThat(response.get(60, TimeUnit.SECONDS)).contains("\"code\":401");
+        } finally {
+            socket.abort();
+        }
     }
 
     @Test

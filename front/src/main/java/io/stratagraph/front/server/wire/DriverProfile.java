@@ -50,8 +50,13 @@ public record DriverProfile(Language language, boolean readsOffsetDateTime) {
 
     /** Returns whether {@code userAgent} of a WebSocket names one of TinkerPop's drivers, or a runtime of one that is no browser. */
     public static boolean isStockDriver(String userAgent) {
-        return STOCK_USER_AGENT.matcher(userAgent).find()
+        return namesDriver(userAgent)
                 || (fromUserAgent(userAgent, true).language() != Language.UNKNOWN && !userAgent.startsWith("Mozilla/"));
+    }
+
+    /** Returns whether {@code userAgent} is the one that TinkerPop's drivers compose, and not that of a runtime. */
+    public static boolean namesDriver(String userAgent) {
+        return STOCK_USER_AGENT.matcher(userAgent).find();
     }
 
     /** Returns whether this may be the Python driver, whose {@code tx.commit()} does not read the response. */

@@ -7,6 +7,7 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.OffsetDateTime;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -75,9 +76,13 @@ final class GraphBinaryEncoder extends GraphBinaryWriter {
     }
 
     private void writeQualifiedValue(@Nullable Object result) throws IOException {
-        Object value = driver.language() == DriverProfile.Language.JAVASCRIPT
-                ? JavaScriptValues.toReadableValue(result)
-                : result;
+        Object value = switch (driver.language()) {
+            case JAVASCRIPT -> JavaScriptValues.toReadableValue(result);
+            case GO -> GoValues.toReadableValue(result);
+            // The driver rounds to microseconds, and fails if that leads past the year 9999.
+            case PYTHON -> result instanceof OffsetDateTime date ? date.truncatedTo(ChronoUnit.MICROS) : result;
+            case JAVA, DOTNET, UNKNOWN -> result;
+        };
         switch (value) {
             case null -> output.writeByte(DataType.UNSPECIFIED_NULL.getCode()).writeByte(ABSENT);
             case String text -> {

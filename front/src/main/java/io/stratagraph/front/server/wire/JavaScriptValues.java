@@ -1,5 +1,6 @@
 package io.stratagraph.front.server.wire;
 
+import io.stratagraph.model.StratagraphException;
 import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.time.OffsetDateTime;
@@ -12,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.Tree;
 import org.apache.tinkerpop.gremlin.process.traversal.util.Metrics;
 import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalMetrics;
+import org.apache.tinkerpop.gremlin.structure.Graph;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces the GraphBinary types that the JavaScript driver lacks. It throws for one where no application can catch it. */
@@ -27,6 +29,9 @@ final class JavaScriptValues {
             case TemporalAccessor time when !(time instanceof OffsetDateTime) -> time.toString();
             case InetAddress address -> address.getHostAddress();
             case Class<?> type -> type.getName();
+            case Graph _ ->
+                throw StratagraphException.invalidRequest(
+                        "the JavaScript driver cannot read the result of subgraph(); return its edges");
             case Tree<?> tree ->
                 tree.entrySet().stream()
                         .map(branch -> createBranch(branch.getKey(), branch.getValue()))

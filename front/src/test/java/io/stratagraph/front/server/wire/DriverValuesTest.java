@@ -36,6 +36,7 @@ import org.apache.tinkerpop.gremlin.structure.Vertex;
 import org.apache.tinkerpop.gremlin.structure.util.detached.DetachedVertex;
 import org.apache.tinkerpop.gremlin.structure.util.detached.DetachedVertexProperty;
 import org.apache.tinkerpop.gremlin.structure.util.reference.ReferenceVertex;
+import org.apache.tinkerpop.gremlin.tinkergraph.structure.TinkerGraph;
 import org.apache.tinkerpop.gremlin.util.message.ResponseStatusCode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -241,6 +242,30 @@ class DriverValuesTest {
         assertThat(transferResult(Format.GRAPH_BINARY, JAVASCRIPT, bytes)).isEqualTo(bytes);
         assertThatThrownBy(() -> transferResult(Format.GRAPH_BINARY, JAVASCRIPT, createVertex(bytes)))
                 .hasMessageStartingWith("INVALID_REQUEST: over GraphBinary");
+    }
+
+    @Test
+    void refusesASubgraphForJavaScript() {
+        assertThatThrownBy(() -> transferResult(Format.GRAPH_BINARY, JAVASCRIPT, List.of(TinkerGraph.open())))
+                .hasMessageStartingWith("INVALID_REQUEST: the JavaScript driver cannot read the result of subgraph()");
+    }
+
+    @Test
+    void sendsGoNoValueThatItMisreadsOrCannotCompare() throws IOException {
+        String userAgent = "app Gremlin-Go.3.8.1";
+        List<Object> readable = List.of((byte) 5, Set.of(1, 2), Set.of(1, List.of(2)));
+
+        assertThat(transferResult(Format.GRAPH_BINARY, userAgent, readable)).isEqualTo(readable);
+        assertThat(transferResult(Format.GRAPH_BINARY, userAgent, (byte) -5)).isEqualTo((short) -5);
+        Vertex vertex = (Vertex)
+                transferResult(Format.GRAPH_BINARY, userAgent, createVertex(Set.of(Map.of("a", 1), Map.of("a", 2))));
+        assertThat(vertex.<List<Object>>value("key")).containsExactlyInAnyOrder(Map.of("a", 1), Map.of("a", 2));
+    }
+
+    @Test
+    void sendsPythonNoDateThatItWouldRoundPastItsLastYear() throws IOException {
+        assertThat(transferResult(Format.GRAPH_BINARY, PYTHON, OffsetDateTime.parse("9999-12-31T23:59:59.9999999Z")))
+                .isEqualTo(OffsetDateTime.parse("9999-12-31T23:59:59.999999Z"));
     }
 
     @Test

@@ -1,0 +1,20 @@
+# Python's searches returned nothing after one timeout or undecodable result
+
+Found by an independent model that tested the real Python driver, 3.7.4 and 3.8.1.
+
+**Symptom.** After a date of `9999-12-31T23:59:59.9999999Z`, a `tree()`, or a `read_timeout`, 5 to 7 of 78 later searches returned an empty list,
+and writes of a taken unique value returned normally.
+
+**Cause.** The driver returns a connection to its pool after any exception. The next request ends at the first final message, whatever its id.
+
+**Fix.** `PythonResponseGate`. The driver sends one request at a time, and responds to pings only while it reads. A final message that follows
+other messages or takes over 50 ms waits for a pong, and a new request discards it. Dates are truncated to microseconds, so that date is readable.
+With the real driver, all three triggers then gave no wrong result; after `tree()`, one further request raised an error.
+
+**Rejected.** Closing the connection when a second request arrives: the driver never reconnects, and a response that was already sent goes unnoticed.
+Converting every type that the driver lacks: that leaves the timeout.
+
+**Cost.** One more round trip for those responses to Python. Sessions are not covered, because the report of a failed commit relies on an unread
+response. Neither is a driver whose user agent is disabled, which looks like other clients that do send concurrent requests.
+
+**Tests.** `AbandonedResponseTest`, and `DriverValuesTest.sendsPythonNoDateThatItWouldRoundPastItsLastYear`.
