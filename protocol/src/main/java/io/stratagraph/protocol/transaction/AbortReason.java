@@ -21,5 +21,10 @@ public enum AbortReason {
     /** It writes to a vertex that is being dropped in several transactions. */
     VERTEX_MARKED,
     /** It continues such a drop at a vertex that is not marked. */
-    VERTEX_NOT_MARKED
+    VERTEX_NOT_MARKED,
+    /**
+     * A {@link #CONFLICT} with an older transaction that only reads what this one writes, so its snapshot may still be valid. Only a vote
+     * has this reason, from {@code FeatureVersion.SEARCH_VALIDATION} on; the log and the result of a commit have {@link #CONFLICT}.
+     */
+    READ_LOCKED
 }

@@ -10,6 +10,7 @@ import io.stratagraph.protocol.cluster.PartitionRouter;
 import io.stratagraph.protocol.index.IntentBatch;
 import io.stratagraph.protocol.transaction.TransactionMethods.PrepareRequest;
 import io.stratagraph.protocol.transaction.TransactionMethods.ResolveRequest;
+import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * <p>It sends {@code prepare} to all participants at once and decides by the rule of {@link VoteTally}. It reports the
  * decision and then forwards it to the prepared participants. It never aborts on its own: when a prepare has no response,
  * it fences that participant, as {@link TransactionRecovery} would, and reports an unknown outcome if that fails too.
+ *
+ * <p>A transaction that dies at the read lock of an older one is prepared again with its first attempt timestamp. It thereby
+ * becomes older than every reader, and may wait. To a participant, such a prepare is like one that was delayed.
  */
 public final class CommitCoordinator {
     /** Short enough that the keys of a silent coordinator are released within a second. */
@@ -44,6 +48,9 @@ public final class CommitCoordinator {
 
     private static final long BASE_PREPARE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long MAX_WINDOW_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** Limits the attempts with one timestamp, well within {@link PrepareRecord#getMaxSearchCommitTimestamp}. */
+    private static final long READ_LOCK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** Larger transactions bypass the {@link PrepareWindow}s. They are few, and a leader limits them by their bytes. */
     private static final int MAX_SMALL_MUTATION_COUNT = 256;
@@ -76,7 +83,7 @@ public final class CommitCoordinator {
     }
 
     /**
-     * Makes one attempt. The future never fails.
+     * Commits at the snapshot of {@code request}, or aborts. The future never fails.
      *
      * <p>Participants keep outcomes for some seconds from the view's latest timestamp. The caller of a transaction that
      * has been open for that long first obtains a new timestamp, or the result may be unknown.
@@ -128,15 +135,48 @@ public final class CommitCoordinator {
             return CompletableFuture.completedFuture(
                     new CommitResult.Aborted(AbortReason.TOO_LARGE, e.getDetail(), null));
         }
+        return startAttempt(
+                request, encodedShares, Math.max(request.startTimestamp(), view.getLatestTimestamp()), nowNanos);
+    }
+
+    private CompletableFuture<CommitResult> startAttempt(
+            CommitRequest request,
+            Map<Integer, ShareEncoder.EncodedShare> shares,
+            long attemptTimestamp,
+            long firstAttemptNanos) {
         OptionalLong id = view.allocateTransactionId();
         if (id.isEmpty()) {
             return refuseCommit("The front server's latest timestamp has no transaction id left");
         }
-        TransactionKey key =
-                new TransactionKey(id.getAsLong(), Math.max(request.startTimestamp(), view.getLatestTimestamp()));
-        Attempt attempt = new Attempt(request, key, shares.size());
-        attempt.prepare(encodedShares);
-        return attempt.result;
+        Attempt attempt = new Attempt(request, new TransactionKey(id.getAsLong(), attemptTimestamp), shares.size());
+        attempt.prepare(shares);
+        return attempt.result.thenCompose(result -> {
+            if (!(result instanceof CommitResult.Aborted abort) || abort.reason() != AbortReason.READ_LOCKED) {
+                return attempt.result;
+            }
+            CommitResult conflict =
+                    new CommitResult.Aborted(AbortReason.CONFLICT, abort.message(), abort.failedCondition());
+            return waitForNextAttempt(attempt, firstAttemptNanos)
+                    .thenCompose(canRepeat -> canRepeat
+                            ? startAttempt(request, shares, attemptTimestamp, firstAttemptNanos)
+                            : CompletableFuture.completedFuture(conflict));
+        });
+    }
+
+    /** Returns whether {@code aborted} may be repeated now. Every participant must have the decision first, or the two attempts would conflict. */
+    private CompletableFuture<Boolean> waitForNextAttempt(Attempt aborted, long firstAttemptNanos) {
+        long timeoutNanos =
+                Math.min(READ_LOCK_TIMEOUT_NANOS, (aborted.request.deadlineNanos() - firstAttemptNanos) / 4);
+        long elapsedNanos = loop.getNanos() - firstAttemptNanos;
+        CompletableFuture<Boolean> canRepeat = new CompletableFuture<>();
+        Cancellable timeout = loop.schedule(Math.max(0, timeoutNanos - elapsedNanos), () -> canRepeat.complete(false));
+        loop.schedule(
+                elapsedNanos / 2,
+                () -> aborted.hasOnlyReadLockRejections.thenAccept(isValid -> {
+                    timeout.cancel();
+                    canRepeat.complete(isValid);
+                }));
+        return canRepeat;
     }
 
     private static CompletableFuture<CommitResult> refuseCommit(String message) {
@@ -192,6 +232,9 @@ public final class CommitCoordinator {
         private final VoteTally tally;
         private final long startNanos = loop.getNanos();
         private final CompletableFuture<CommitResult> result = new CompletableFuture<>();
+
+        /** Is true once all have responded, and false at the first response other than a prepare record or {@link AbortReason#READ_LOCKED}. */
+        private final CompletableFuture<Boolean> hasOnlyReadLockRejections = new CompletableFuture<>();
 
         /** The participants that have reported a prepare record and have not been sent the decision. */
         private final List<Voter> prepared = new ArrayList<>();
@@ -286,6 +329,11 @@ public final class CommitCoordinator {
             } else if (outstandingCount == 0) {
                 result.complete(new CommitResult.Unknown(
                         "The outcome of transaction=%016x is unknown, because %s".formatted(key.id(), unknownCause)));
+            }
+            boolean allowsRepetition = status instanceof TransactionStatus.Prepared
+                    || (status instanceof TransactionStatus.Aborted vote && vote.reason() == AbortReason.READ_LOCKED);
+            if (!allowsRepetition || outstandingCount == 0) {
+                hasOnlyReadLockRejections.complete(allowsRepetition);
             }
         }
 

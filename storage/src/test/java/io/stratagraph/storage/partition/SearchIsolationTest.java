@@ -48,7 +48,7 @@ class SearchIsolationTest {
     private static final SearchCondition FLAGGED_SEARCH =
             createSearch(HAS_MATCH, PropertyFilter.of("flagged", Operator.EQ, true));
 
-    /** Matches nothing. A write with it waits or dies by its age, like any other that searches. */
+    /** Matches nothing. */
     private static final SearchCondition OTHER_SEARCH = createSearch(PropertyFilter.of(KEY, Operator.EQ, -1L));
 
     private final StorageCluster cluster = new StorageCluster(1);
@@ -118,7 +118,7 @@ class SearchIsolationTest {
         TransactionKey searcher = client.createKey();
         assertPrepared(startSearch(0, searcher, SEARCH));
 
-        assertConflict(startSearch(0, client.createKey(), OTHER_SEARCH, createMatch()));
+        assertReadLocked(startSearch(0, client.createKey(), OTHER_SEARCH, createMatch()));
         CompletableFuture<TransactionStatus> olderWrite = client.startPrepare(older, ALL, List.of(), createMatch());
         CompletableFuture<TransactionStatus> localWrite =
                 client.startPrepare(client.createKey(), new int[] {0}, List.of(), setValue(vertex, MATCH));
@@ -147,10 +147,10 @@ class SearchIsolationTest {
 
     @Test
     void waitingMatchKeepsNewSearchesOut() {
+        TransactionKey writer = client.createKey();
         TransactionKey searcher = client.createKey();
         assertPrepared(startSearch(0, searcher, SEARCH));
-        CompletableFuture<TransactionStatus> write =
-                client.startPrepare(client.createKey(), ALL, List.of(), createMatch());
+        CompletableFuture<TransactionStatus> write = client.startPrepare(writer, ALL, List.of(), createMatch());
         assertWaits(write);
 
         assertConflict(startSearch(0, client.createKey(), SEARCH));
@@ -161,11 +161,10 @@ class SearchIsolationTest {
     }
 
     @Test
-    void searchNeverWaitsForAnUndecidedWriteWithoutASearch() {
-        TransactionKey searcher = client.createKey();
-        client.prepare(client.createKey(), ALL, createMatch());
+    void youngerWriteWithoutASearchNeverWaitsForAnUndecidedSearch() {
+        assertPrepared(startSearch(0, client.createKey(), SEARCH));
 
-        assertConflict(startSearch(0, searcher, SEARCH));
+        assertReadLocked(client.startPrepare(client.createKey(), ALL, List.of(), createMatch()));
     }
 
     @Test
@@ -207,7 +206,7 @@ class SearchIsolationTest {
 
         assertPrepared(prepares.get(0).get());
         assertPrepared(prepares.get(1).get());
-        assertConflict(prepares.get(2).get());
+        assertAborted(prepares.get(2).get(), searchIndex == 2 ? AbortReason.CONFLICT : AbortReason.READ_LOCKED);
     }
 
     @ParameterizedTest
@@ -306,8 +305,16 @@ class SearchIsolationTest {
     }
 
     private void assertConflict(CompletableFuture<TransactionStatus> vote) {
+        assertAborted(vote, AbortReason.CONFLICT);
+    }
+
+    private void assertReadLocked(CompletableFuture<TransactionStatus> vote) {
+        assertAborted(vote, AbortReason.READ_LOCKED);
+    }
+
+    private void assertAborted(CompletableFuture<TransactionStatus> vote, AbortReason reason) {
         assertThat(cluster.await(vote))
                 .isInstanceOfSatisfying(
-                        Aborted.class, aborted -> assertThat(aborted.reason()).isEqualTo(AbortReason.CONFLICT));
+                        Aborted.class, aborted -> assertThat(aborted.reason()).isEqualTo(reason));
     }
 }

@@ -14,6 +14,7 @@ import io.stratagraph.storage.partition.lock.LockTable;
 import io.stratagraph.storage.partition.lock.PendingTransaction;
 import io.stratagraph.storage.partition.lock.SearchLocks;
 import io.stratagraph.storage.partition.lock.WaitList;
+import io.stratagraph.storage.partition.lock.WaitingWriters;
 import io.stratagraph.storage.partition.state.Command;
 import io.stratagraph.storage.partition.state.IntentLog;
 import io.stratagraph.storage.partition.state.PartitionContext;
@@ -42,6 +43,7 @@ public final class LeaderTerm {
     final LeaderClock clock;
     final LockTable locks;
     final SearchLocks searchLocks;
+    final WaitingWriters waitingWriters;
     final WriteQuota quota;
 
     private final WaitList unblockedRequests = new WaitList();
@@ -60,6 +62,7 @@ public final class LeaderTerm {
         this.pollListener = pollListener;
         this.locks = new LockTable(state);
         this.searchLocks = new SearchLocks(locks, state);
+        this.waitingWriters = new WaitingWriters(searchLocks);
         this.quota = new WriteQuota(context, state);
         this.batcher = new CommandBatcher(context, group, this::getApplyBytes);
         this.clock = new LeaderClock(context, batcher, state.getLeaseTimestamp());

@@ -168,11 +168,12 @@ public final class PrepareService {
     }
 
     private CompletableFuture<TransactionStatus> reject(TransactionKey key, Vote vote, Aborted rejection) {
+        AbortReason reason = rejection.reason() == AbortReason.READ_LOCKED ? AbortReason.CONFLICT : rejection.reason();
         term.context.metrics().countRejection(rejection.reason());
         vote.rejection = rejection;
         vote.releaseRows();
         term.quota.releaseReservation(key.id());
-        term.batcher.append(new Command.Fence(key, rejection.reason()));
+        term.batcher.append(new Command.Fence(key, reason));
         return vote.response;
     }
 
@@ -214,7 +215,7 @@ public final class PrepareService {
 
         @Override
         public void run() {
-            term.searchLocks.removeWaitingWriter(record.key().id());
+            term.waitingWriters.remove(record.key());
             if (term.isEnded()) {
                 return;
             }
@@ -248,8 +249,13 @@ public final class PrepareService {
                 reject(record.key(), vote, AbortReason.UNAVAILABLE, "did not validate the searches in time");
                 return;
             }
-            if (term.searchLocks.hasWaitingWriter(contents.searches())) {
+            if (term.waitingWriters.excludesSearch(record.key(), contents.searches())) {
                 reject(record.key(), vote, SearchCheck.CONFLICT);
+                return;
+            }
+            Footprint excludedRead = term.waitingWriters.findExcludedRead(record.key(), footprints);
+            if (excludedRead != null) {
+                reject(record.key(), vote, describeConflict(excludedRead));
                 return;
             }
             if (searchCheck != null
@@ -257,6 +263,10 @@ public final class PrepareService {
                 return;
             }
             Footprint conflict = term.locks.findConflict(footprints);
+            if (conflict != null && !conflict.invalidatesAny(footprints)) {
+                waitForReader(conflict.getOwner(), contents, describeConflict(conflict));
+                return;
+            }
             if (conflict == null) {
                 conflict = term.locks.findSizeConflict(footprints, this::getFreeBytes);
             }
@@ -275,10 +285,7 @@ public final class PrepareService {
             PendingTransaction searcher =
                     term.searchLocks.findSearcher(contents.mutations(), footprints, minCommitTimestamp);
             if (searcher != null) {
-                waitOrReject(searcher, SEARCH_LOCK_CONFLICT);
-                if (searchCheck == null && vote.rejection == null) {
-                    term.searchLocks.addWaitingWriter(record.key().id(), contents.mutations(), footprints);
-                }
+                waitForReader(searcher, contents, SEARCH_LOCK_CONFLICT);
                 return;
             }
             RowSizes sizes = Objects.requireNonNull(vote.loader).updateApplyCost(contents);
@@ -323,26 +330,39 @@ public final class PrepareService {
             }
         }
 
-        /** Orders all transactions alike on every partition: those without a search first, and then by age. */
-        private boolean precedes(PendingTransaction holder) {
-            boolean hasSearch = searchCheck != null;
-            return hasSearch == term.searchLocks.hasSearch(holder)
-                    ? isOlder(record.key(), holder.prepared.getRecord().key())
-                    : !hasSearch;
-        }
-
         /** Wait-die: a transaction that may hold locks elsewhere waits only where that cannot close a cycle. */
-        private void waitOrReject(PendingTransaction holder, Aborted rejection) {
+        private boolean isDeadlockFree(PendingTransaction holder) {
             PrepareRecord held = holder.prepared.getRecord();
-            boolean isDeadlockFree = record.hasSingleParticipant()
+            return record.hasSingleParticipant()
                     || held.hasSingleParticipant()
                     || holder.phase == Phase.RESOLVING
-                    || precedes(holder);
-            if (isDeadlockFree && canWait()) {
+                    || TransactionKey.OLDEST_FIRST.compare(record.key(), held.key()) < 0;
+        }
+
+        private void waitOrReject(PendingTransaction holder, Aborted rejection) {
+            if (isDeadlockFree(holder) && canWait()) {
                 term.waitForTransaction(holder, this);
-                return;
+            } else {
+                reject(record.key(), vote, rejection);
             }
-            reject(record.key(), vote, rejection);
+        }
+
+        /** Like {@link #waitOrReject}, but younger readers cannot starve this transaction, whether it waits or dies. */
+        private void waitForReader(PendingTransaction reader, PrepareLoader.Contents contents, Aborted rejection) {
+            if (!canWait()) {
+                reject(record.key(), vote, rejection);
+            } else if (isDeadlockFree(reader)) {
+                term.waitingWriters.add(record.key(), contents.mutations(), contents.footprints(), reader);
+                term.waitForTransaction(reader, this);
+            } else if (reader.phase != Phase.RECOVERING
+                    && term.getProposedFeatureVersion().includes(FeatureVersion.SEARCH_VALIDATION)) {
+                reject(
+                        record.key(),
+                        vote,
+                        new Aborted(AbortReason.READ_LOCKED, rejection.message(), rejection.failedCondition()));
+            } else {
+                reject(record.key(), vote, rejection);
+            }
         }
     }
 
@@ -351,11 +371,5 @@ public final class PrepareService {
                 ? new ReadCondition.Claim(claim)
                 : new ReadCondition.VertexExistence((ElementId) conflict.key);
         return new Aborted(AbortReason.CONFLICT, "Another transaction is committing the same keys", contended);
-    }
-
-    private static boolean isOlder(TransactionKey key, TransactionKey other) {
-        return key.attemptTimestamp() == other.attemptTimestamp()
-                ? key.id() < other.id()
-                : key.attemptTimestamp() < other.attemptTimestamp();
     }
 }

@@ -277,7 +277,12 @@ public final class Footprint {
         return invalidates(other) || other.invalidates(this);
     }
 
-    private boolean invalidates(Footprint reader) {
+    /** Returns whether the writes change what the footprint of the same key among {@code readers} reads. */
+    public boolean invalidatesAny(List<Footprint> readers) {
+        return readers.stream().anyMatch(reader -> reader.key.equals(key) && invalidates(reader));
+    }
+
+    boolean invalidates(Footprint reader) {
         if ((writeKinds & EXISTENCE) != 0) {
             return true;
         }

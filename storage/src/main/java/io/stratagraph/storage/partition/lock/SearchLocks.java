@@ -19,13 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SearchLocks {
     private final Map<PendingTransaction, List<SearchCondition>> searchesByHolder = new LinkedHashMap<>();
-    /** By transaction id. They keep new searches out, whose overlapping locks might otherwise never all be released. */
-    private final Map<Long, Writes> waitingWrites = new LinkedHashMap<>();
-
     private final LockTable locks;
     private final PartitionState state;
-
-    private record Writes(List<Mutation> mutations, List<Footprint> footprints) {}
 
     public SearchLocks(LockTable locks, PartitionState state) {
         this.locks = locks;
@@ -42,31 +37,6 @@ public final class SearchLocks {
         if (!searchesByHolder.isEmpty()) {
             searchesByHolder.remove(holder);
         }
-    }
-
-    public boolean hasSearch(PendingTransaction transaction) {
-        return searchesByHolder.containsKey(transaction);
-    }
-
-    public void addWaitingWriter(long transactionId, List<Mutation> mutations, List<Footprint> footprints) {
-        waitingWrites.put(transactionId, new Writes(mutations, footprints));
-    }
-
-    public void removeWaitingWriter(long transactionId) {
-        if (!waitingWrites.isEmpty()) {
-            waitingWrites.remove(transactionId);
-        }
-    }
-
-    /** Returns whether a waiting writer may add a match to one of {@code searches}. */
-    public boolean hasWaitingWriter(List<SearchCondition> searches) {
-        for (SearchCondition search : searches) {
-            if (waitingWrites.values().stream()
-                    .anyMatch(writes -> mayAddMatch(writes.mutations, writes.footprints, search))) {
-                return true;
-            }
-        }
-        return false;
     }
 
     /** Returns a pending transaction that may add a match to one of {@code searches}, or null. */
@@ -98,7 +68,7 @@ public final class SearchLocks {
         return null;
     }
 
-    private boolean mayAddMatch(List<Mutation> mutations, List<Footprint> footprints, SearchCondition search) {
+    boolean mayAddMatch(List<Mutation> mutations, List<Footprint> footprints, SearchCondition search) {
         boolean setsProperty = false;
         for (Mutation mutation : mutations) {
             if ((mutation instanceof Mutation.CreateVertex create && search.matches(create.vertex()))

@@ -1,0 +1,78 @@
+package io.stratagraph.storage.partition.lock;
+
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.query.SearchCondition;
+import io.stratagraph.protocol.transaction.TransactionKey;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The prepares that wait for a reader of what they write. Read locks and search locks are shared, so overlapping ones might never all
+ * be released. A waiting writer therefore excludes younger readers, which its commit would invalidate anyway.
+ */
+public final class WaitingWriters {
+    /** Bounds the work per prepare. The other writers exclude readers once they are among the oldest. */
+    private static final int MAX_TESTED_WRITER_COUNT = 16;
+
+    private final NavigableMap<TransactionKey, Writer> writers = new TreeMap<>(TransactionKey.OLDEST_FIRST);
+    private final SearchLocks searchLocks;
+
+    private record Writer(
+            List<Mutation> mutations,
+            List<Footprint> footprints,
+            Map<Object, Footprint> footprintsByKey,
+            PendingTransaction blocker) {}
+
+    public WaitingWriters(SearchLocks searchLocks) {
+        this.searchLocks = searchLocks;
+    }
+
+    public void add(
+            TransactionKey key, List<Mutation> mutations, List<Footprint> footprints, PendingTransaction blocker) {
+        Map<Object, Footprint> footprintsByKey = HashMap.newHashMap(footprints.size());
+        footprints.forEach(footprint -> footprintsByKey.put(footprint.key, footprint));
+        writers.put(key, new Writer(mutations, footprints, footprintsByKey, blocker));
+    }
+
+    public void remove(TransactionKey key) {
+        writers.remove(key);
+    }
+
+    /** Returns whether a writer that is older than {@code key} may add a match to one of {@code searches}. */
+    public boolean excludesSearch(TransactionKey key, List<SearchCondition> searches) {
+        return !writers.isEmpty()
+                && !searches.isEmpty()
+                && streamOlderWriters(key)
+                        .anyMatch(writer -> searches.stream()
+                                .anyMatch(search ->
+                                        searchLocks.mayAddMatch(writer.mutations, writer.footprints, search)));
+    }
+
+    /** Returns one of {@code footprints} whose reads a writer that is older than {@code key} invalidates, or null. */
+    public @Nullable Footprint findExcludedRead(TransactionKey key, List<Footprint> footprints) {
+        if (writers.isEmpty()) {
+            return null;
+        }
+        for (Writer writer : streamOlderWriters(key).toList()) {
+            for (Footprint footprint : footprints) {
+                Footprint written = writer.footprintsByKey.get(footprint.key);
+                if (written != null && written.invalidates(footprint)) {
+                    return footprint;
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Omits a writer whose blocker is in recovery, which an outage can prolong without a limit. */
+    private Stream<Writer> streamOlderWriters(TransactionKey key) {
+        return writers.headMap(key).values().stream()
+                .limit(MAX_TESTED_WRITER_COUNT)
+                .filter(writer -> writer.blocker.phase != PendingTransaction.Phase.RECOVERING);
+    }
+}
