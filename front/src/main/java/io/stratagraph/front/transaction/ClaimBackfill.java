@@ -7,12 +7,17 @@ import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.runtime.Futures;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Adds the claims of values that were written before their unique index. The transaction reads each value and its
@@ -37,9 +42,8 @@ public final class ClaimBackfill {
                         .readClaims(selection.getValues().stream()
                                 .map(value -> index.toClaimKey(value.key()))
                                 .toList())
-                        .thenApply(owners -> new Progress(
-                                selection.getFinishedCount(),
-                                addClaims(transaction, index, selection.getValues(), owners))));
+                        .thenCompose(owners -> addClaims(transaction, index, selection.getValues(), owners))
+                        .thenApply(duplicates -> new Progress(selection.getFinishedCount(), duplicates)));
     }
 
     /** Like {@link #claimValues}, but a vertex becomes an owner beside any others. Returns the number of finished postings. */
@@ -98,7 +102,7 @@ public final class ClaimBackfill {
         transaction.registerRead(new ReadCondition.Property(vertex, index.property()));
     }
 
-    private static List<Duplicate> addClaims(
+    private static CompletableFuture<List<Duplicate>> addClaims(
             GraphTransaction transaction, IndexDefinition index, List<StoredValue> values, List<byte[]> storedOwners) {
         List<Duplicate> duplicates = new ArrayList<>();
         Map<ClaimKey, ElementId> newOwners = new HashMap<>();
@@ -119,6 +123,30 @@ public final class ClaimBackfill {
                 duplicates.add(new Duplicate(stored.value(), owner, stored.vertex()));
             }
         }
-        return duplicates;
+        return findRoundedDuplicates(transaction.getWriteState(), index, values, newOwners)
+                .thenApply(rounded ->
+                        Stream.concat(duplicates.stream(), rounded.stream()).toList());
+    }
+
+    /** Numbers that are equal only after rounding have different claims. Whichever is claimed later finds the other. */
+    private static CompletableFuture<List<Duplicate>> findRoundedDuplicates(
+            WriteState state, IndexDefinition index, List<StoredValue> values, Map<ClaimKey, ElementId> newOwners) {
+        List<CompletableFuture<Optional<Duplicate>>> checks = new ArrayList<>();
+        for (StoredValue stored : values) {
+            if (!stored.roundedClaims().isEmpty()) {
+                checks.add(new RoundedUniqueCheck(index, stored.vertex(), stored.value(), stored.roundedClaims())
+                        .findOwner(
+                                state,
+                                claim -> Stream.ofNullable(newOwners.get(claim)).toList())
+                        .thenApply(found -> found.map(owner -> new Duplicate(stored.value(), owner, stored.vertex()))));
+            }
+        }
+        // Two values of one transaction find each other.
+        Set<Set<ElementId>> reportedPairs = new HashSet<>();
+        return Futures.collectAll(checks)
+                .thenApply(results -> results.stream()
+                        .flatMap(Optional::stream)
+                        .filter(duplicate -> reportedPairs.add(Set.of(duplicate.owner(), duplicate.vertex())))
+                        .toList());
     }
 }

@@ -259,11 +259,14 @@ final class CommitPlanner {
     private void moveClaims(
             IndexDefinition index, ElementId vertex, List<PropertyValue> oldValues, List<PropertyValue> newValues) {
         claims.replaceValues(index, vertex, oldValues, newValues);
+        // The build skips a value whose claim this write takes for another spelling.
+        boolean checksOldValues = index.isBuilding() && !snapshot.getSchema().isRebuild(index);
         for (PropertyValue property : newValues) {
             List<ClaimKey> roundedClaims = UniqueLookups.listRoundedClaims(index, property.value());
             if (!roundedClaims.isEmpty()
                     && !keepsDuplicates
-                    && oldValues.stream().noneMatch(old -> old.value().equals(property.value()))) {
+                    && (checksOldValues
+                            || oldValues.stream().noneMatch(old -> old.value().equals(property.value())))) {
                 roundedChecks.add(new RoundedUniqueCheck(index, vertex, property.value(), roundedClaims));
             }
         }

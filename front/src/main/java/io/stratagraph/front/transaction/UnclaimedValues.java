@@ -2,17 +2,21 @@ package io.stratagraph.front.transaction;
 
 import io.stratagraph.front.read.Snapshot;
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.ClaimOwners;
+import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.protocol.index.Postings;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -22,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
  * claim, or the value is selected. A vertex that is read also contributes its later values, so their postings need no further read of it.
  */
 final class UnclaimedValues {
-    private static final int MAX_VALUE_COUNT = 8192;
+    private static final int MAX_CLAIM_COUNT = 8192;
     private static final int MAX_CLAIM_BYTES = 1 << 20;
 
     /** A few vertices may fill the limits, so the reads start small. */
@@ -30,8 +34,8 @@ final class UnclaimedValues {
 
     private static final int READ_GROWTH_FACTOR = 8;
 
-    /** {@code value} of {@code vertex}, with its {@link IndexDefinition#encodeValueKey key}. */
-    record StoredValue(ElementId vertex, Object value, byte[] key) {}
+    /** {@code value} of {@code vertex}, with its {@link IndexDefinition#encodeValueKey key} and the claims of the numbers that equal it after rounding. */
+    record StoredValue(ElementId vertex, Object value, byte[] key, List<ClaimKey> roundedClaims) {}
 
     private final Snapshot snapshot;
     private final IndexDefinition index;
@@ -41,6 +45,7 @@ final class UnclaimedValues {
     private final SequencedMap<ElementId, Integer> firstPostingIndexes = new LinkedHashMap<>();
 
     private final List<StoredValue> values = new ArrayList<>();
+    private int claimCount;
     private long claimBytes;
     private int finishedCount;
 
@@ -98,17 +103,28 @@ final class UnclaimedValues {
                 });
     }
 
-    /** Adds the values of {@code vertex} in key order from {@code firstKey} on. Returns false once one of them reaches a limit. */
+    /**
+     * Adds the values of {@code vertex} in key order from {@code firstKey} on. Returns false once one of them reaches a limit. Values with
+     * one key stay together, since no later transaction selects a value whose claim the vertex owns.
+     */
     private boolean addValues(VertexRecord vertex, byte[] firstKey) {
-        for (StoredValue value : vertex.getValues(index.property()).stream()
-                .filter(property -> index.findClaimKey(property.value()) != null)
-                .map(property -> new StoredValue(vertex.id(), property.value(), index.encodeValueKey(property.value())))
-                .filter(stored -> Arrays.compareUnsigned(stored.key, firstKey) >= 0)
-                .sorted(Comparator.comparing(StoredValue::key, Postings.ASCENDING))
-                .toList()) {
-            values.add(value);
-            claimBytes += value.key.length + vertex.id().getByteCount();
-            if (values.size() == MAX_VALUE_COUNT || claimBytes >= MAX_CLAIM_BYTES) {
+        NavigableMap<byte[], List<Object>> valuesByKey = new TreeMap<>(Postings.ASCENDING);
+        for (PropertyValue property : vertex.getValues(index.property())) {
+            if (index.findClaimKey(property.value()) != null) {
+                valuesByKey
+                        .computeIfAbsent(index.encodeValueKey(property.value()), _ -> new ArrayList<>(1))
+                        .add(property.value());
+            }
+        }
+        for (Map.Entry<byte[], List<Object>> entry :
+                valuesByKey.tailMap(firstKey).entrySet()) {
+            for (Object value : new LinkedHashSet<>(entry.getValue())) {
+                List<ClaimKey> roundedClaims = UniqueLookups.listRoundedClaims(index, value);
+                values.add(new StoredValue(vertex.id(), value, entry.getKey(), roundedClaims));
+                claimCount += 1 + roundedClaims.size();
+                claimBytes += entry.getKey().length + vertex.id().getByteCount();
+            }
+            if (claimCount >= MAX_CLAIM_COUNT || claimBytes >= MAX_CLAIM_BYTES) {
                 return false;
             }
         }
