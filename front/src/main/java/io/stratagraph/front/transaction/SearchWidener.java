@@ -18,7 +18,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Replaces search conditions by fewer and smaller ones that match at least the same elements. Every partition gets a copy of them. */
+/** Replaces search conditions by fewer and smaller ones that conflict with at least the same writes. Every partition gets a copy of them. */
 final class SearchWidener {
     /** A leader tests each pending write against each condition. */
     static final int MAX_CONDITION_COUNT = 64;
@@ -29,9 +29,8 @@ final class SearchWidener {
     private static final List<UnaryOperator<List<SearchCondition>>> STEPS = List.of(
             SearchWidener::mergeEqualities,
             searches -> mapDistinct(searches, SearchWidener::removeOperands),
-            searches -> mapDistinct(searches, search -> replaceFilters(search, null, Stream.of())),
-            searches -> mapDistinct(
-                    searches, search -> new SearchCondition(search.findsEdges(), List.of(), List.of(), null)));
+            searches -> mapDistinct(searches, search -> removeFilters(search, search.labels())),
+            searches -> mapDistinct(searches, search -> removeFilters(search, List.of())));
 
     private SearchWidener() {}
 
@@ -93,10 +92,20 @@ final class SearchWidener {
                 search.filters().stream().map(filter -> PropertyFilter.of(filter.key(), Operator.EXISTS, true)));
     }
 
+    /** A stored vertex matches the result already, and is no hit with a read condition, so every write of its properties must conflict. */
+    private static SearchCondition removeFilters(SearchCondition search, List<String> labels) {
+        return new SearchCondition(search.findsEdges(), labels, List.of(), null, null, true);
+    }
+
     private static SearchCondition replaceFilters(
             SearchCondition search, @Nullable TermFilter termFilter, Stream<PropertyFilter> filters) {
         return new SearchCondition(
-                search.findsEdges(), search.labels(), filters.distinct().toList(), null, termFilter);
+                search.findsEdges(),
+                search.labels(),
+                filters.distinct().toList(),
+                null,
+                termFilter,
+                search.testsEveryKey());
     }
 
     private static List<SearchCondition> mapDistinct(

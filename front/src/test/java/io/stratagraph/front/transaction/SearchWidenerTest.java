@@ -51,6 +51,11 @@ class SearchWidenerTest {
             assertThat(widened).hasSizeLessThanOrEqualTo(SearchWidener.MAX_CONDITION_COUNT);
             assertThat(PrepareRecord.SEARCHES_CODEC.toBytes(widened)).hasSizeLessThanOrEqualTo(16 << 10);
             assertThat(vertices).allMatch(vertex -> widened.stream().anyMatch(search -> search.matches(vertex)));
+            for (VertexRecord vertex : vertices) {
+                vertex.properties()
+                        .forEach((key, values) -> assertThat(widened)
+                                .anyMatch(search -> search.matches(vertex) && search.mayGainMatch(key, values)));
+            }
         }
     }
 

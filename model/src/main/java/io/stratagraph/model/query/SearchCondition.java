@@ -16,13 +16,24 @@ import org.jspecify.annotations.Nullable;
  * @param labels the accepted labels; empty accepts all
  * @param bound how far an ordered search was read; null if to its end
  * @param termFilter the condition of a term search; null for other searches
+ * @param testsEveryKey whether the condition stands for searches whose filters it lacks, so that a write of any key may add a match
  */
 public record SearchCondition(
         boolean findsEdges,
         List<String> labels,
         List<PropertyFilter> filters,
         @Nullable Bound bound,
-        @Nullable TermFilter termFilter) {
+        @Nullable TermFilter termFilter,
+        boolean testsEveryKey) {
+    public SearchCondition(
+            boolean findsEdges,
+            List<String> labels,
+            List<PropertyFilter> filters,
+            @Nullable Bound bound,
+            @Nullable TermFilter termFilter) {
+        this(findsEdges, labels, filters, bound, termFilter, false);
+    }
+
     public SearchCondition(
             boolean findsEdges, List<String> labels, List<PropertyFilter> filters, @Nullable Bound bound) {
         this(findsEdges, labels, filters, bound, null);
@@ -55,7 +66,7 @@ public record SearchCondition(
     }
 
     public boolean testsKey(String key) {
-        return !testProperties((tested, _) -> !tested.equals(key));
+        return testsEveryKey || !testProperties((tested, _) -> !tested.equals(key));
     }
 
     /** Returns whether {@code hasPassingValue} holds for the key and the value test of each filter, and of the bound. */

@@ -62,6 +62,23 @@ class PhantomTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {64, 65})
+    void searchesByManyKeysConflictWithAnUpdateThatAddsAMatch(int keyCount) {
+        startCluster(FeatureVersion.SUPPORTED, false);
+        GraphTransaction transaction = front.beginTransaction();
+        for (int index = 0; index < keyCount; index++) {
+            VertexQuery query = Front.createQuery(PropertyFilter.of("flag" + index, Operator.EQ, true));
+            assertThat(front.run(() -> Front.search(transaction, reader -> reader.planSearch(query), 1)))
+                    .isEmpty();
+        }
+        addVertex(transaction, 2000);
+
+        front.write(other -> other.setProperty(ElementId.of(0), "flag0", Front.toProperties(true)));
+
+        assertThat(front.tryCommit(transaction)).isFalse();
+    }
+
+    @ParameterizedTest
     @CsvSource({
         "false, SERIALIZABLE, 501, true",
         "false, SNAPSHOT, 500, true",
