@@ -9,9 +9,11 @@
 **Fix.** A load or restore counts a vertex's new unique values first. It refuses more than 500,000, the limit of any write, unless the server has 320 bytes of
 request memory for each. A fixed limit would keep a stored vertex from being restored. The reproduction is now refused in 1.5 s, and no other write fails.
 
-On the same cluster, a row with 490,000 values loads in 5.9 s. One with 630,000 passes this check and exhausts no heap, but storage refuses it as
-`RETRYABLE` for lack of memory until the load fails after 120 s. That refusal should be immediate, and is not fixed.
+On the same cluster, a row with 490,000 values loads in 5.9 s. One with 630,000 passed this check, but storage refused it as `RETRYABLE` until the load
+failed after 120 s: each partition's share fitted a node, but the shares of one node did not fit together. `DemandLedger` now sums a transaction's shares over
+the node's loops, and the leader refuses it as too large. A loaded row is also subject to `maxPostingBytes` again; only a restore is exempt.
 
 **Cost.** Restoring such a vertex needs about 1 GiB of front heap per million values.
 
 **Tests.** `LoadAndRestoreTargetTest.refusesARowWithMoreUniqueValuesThanTheHeapCanClaim`. Before, its load had not returned after 40 s.
+`WriteAdmissionTest.refusesAsTooLargeAWriteWhoseSharesFitOnlySeparatelyOnTheirNode` and `TransactionSizeTest` have the other two cases.

@@ -55,6 +55,9 @@ record RowWriter(GraphTransaction transaction, long maxUniqueValueCount) {
         if (!rows.vertices().isEmpty()) {
             throw StratagraphException.invalidRequest("A restore batch can have only whole vertices");
         }
+        if (rows.wholeVertices().size() == 1) {
+            transaction.waivePostingLimit();
+        }
         return restoreVertices(rows.wholeVertices())
                 .thenCompose(_ -> restoreEdges(rows.suppliedEdges()))
                 .thenCompose(_ ->

@@ -29,6 +29,7 @@ final class WriteSize {
     private long measuredCount;
     private long postingBytes;
     private boolean isLimited = true;
+    private boolean limitsPostings = true;
 
     int getWriteCount() {
         return writeCount;
@@ -44,6 +45,10 @@ final class WriteSize {
 
     void waiveLimits() {
         isLimited = false;
+    }
+
+    void waivePostingLimit() {
+        limitsPostings = false;
     }
 
     boolean isLimited() {
@@ -100,7 +105,7 @@ final class WriteSize {
             postingBytes +=
                     property.value() instanceof String text ? (long) text.length() * vertex.getByteCount() / 2 : 0;
         }
-        if (isLimited && postingBytes > TransactionLimits.MAX_POSTING_BYTES) {
+        if (limitsPostings && postingBytes > TransactionLimits.MAX_POSTING_BYTES) {
             throw StratagraphException.invalidRequest(
                     "The indexed words of the transaction may repeat their vertex ids in postingBytes=%d, above maxPostingBytes=%d; split it, or use shorter ids"
                             .formatted(postingBytes, TransactionLimits.MAX_POSTING_BYTES));

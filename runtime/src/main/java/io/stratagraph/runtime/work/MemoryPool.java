@@ -24,6 +24,7 @@ public final class MemoryPool {
     private final long ownBytes;
     private final SharedMemory shared;
     private final SharedMemory temporaryMemory;
+    private final DemandLedger demands;
 
     /** At most {@code max(0, reservedBytes - ownBytes)} between reservations. */
     private long borrowedBytes;
@@ -40,10 +41,11 @@ public final class MemoryPool {
     private long reservedBytes;
 
     public MemoryPool(long limitBytes) {
-        this(limitBytes, new SharedMemory(limitBytes / 2), new SharedMemory(limitBytes));
+        this(limitBytes, new SharedMemory(limitBytes / 2), new SharedMemory(limitBytes), new DemandLedger());
     }
 
-    private MemoryPool(long limitBytes, SharedMemory shared, SharedMemory temporaryMemory) {
+    private MemoryPool(long limitBytes, SharedMemory shared, SharedMemory temporaryMemory, DemandLedger demands) {
+        this.demands = demands;
         this.temporaryMemory = temporaryMemory;
         this.limitBytes = limitBytes;
         this.maxUnlistedBytes = Math.min(MAX_UNLISTED_BYTES, limitBytes / MIN_UNLISTED_COUNT_TO_FILL);
@@ -55,7 +57,8 @@ public final class MemoryPool {
     public static List<MemoryPool> createPools(int loopCount, long limitBytes) {
         SharedMemory shared = new SharedMemory(limitBytes / 2 * loopCount);
         SharedMemory temporaryMemory = new SharedMemory(limitBytes * loopCount);
-        return Stream.generate(() -> new MemoryPool(limitBytes, shared, temporaryMemory))
+        DemandLedger demands = new DemandLedger();
+        return Stream.generate(() -> new MemoryPool(limitBytes, shared, temporaryMemory, demands))
                 .limit(loopCount)
                 .toList();
     }
@@ -76,6 +79,14 @@ public final class MemoryPool {
     /** Returns the most that the pool can hold, when the other loops need only their own bytes. */
     public long getMaxBytes() {
         return ownBytes + shared.getTotalBytes();
+    }
+
+    /**
+     * Changes by {@code deltaBytes} what one operation with accounts on several loops needs from this pool. Returns how much of
+     * {@link #getMaxBytes} it would take on an idle node: those bytes, and what its other loops must borrow.
+     */
+    public long addDemand(long operationId, long deltaBytes) {
+        return demands.addDemand(operationId, this, deltaBytes, ownBytes);
     }
 
     /** Returns this loop's share of the node's memory. */

@@ -126,6 +126,31 @@ class WriteAdmissionTest {
         client.commit(setBody(vertex, 0));
     }
 
+    @Test
+    void refusesAsTooLargeAWriteWhoseSharesFitOnlySeparatelyOnTheirNode() {
+        SimulatedNode leader = cluster.getLeader(0);
+        LoopConditions usual = LoopConditions.DEFAULT;
+        leader.kill();
+        leader.setLoopConditions(
+                new LoopConditions(usual.maxTaskTime(), usual.sendInterval(), usual.sliceWorkUnits(), 4 << 20));
+        cluster.start(leader);
+        cluster.waitUntilReady();
+        cluster.runForMillis(2_000);
+        Mutation[] shares = IntStream.range(0, 3)
+                .mapToObj(partition -> {
+                    cluster.moveLeader(partition, leader);
+                    return setBody(client.addVertex(partition, 0), 0);
+                })
+                .toArray(Mutation[]::new);
+
+        assertThat(getAbortReason(startCommit(shares))).isEqualTo(AbortReason.TOO_LARGE);
+
+        for (Mutation share : shares) {
+            cluster.runForMillis(1_000);
+            client.commit(share);
+        }
+    }
+
     private ElementId addVertex(int megabytes) {
         ElementId vertex = client.addVertex(0, 0);
         client.commit(IntStream.range(0, megabytes)

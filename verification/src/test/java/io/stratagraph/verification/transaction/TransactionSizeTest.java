@@ -1,6 +1,7 @@
 package io.stratagraph.verification.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.front.transaction.GraphTransaction;
@@ -54,6 +55,14 @@ class TransactionSizeTest {
         assertRefused(
                 "maxPostingBytes",
                 transaction -> transaction.addVertex(new VertexRecord(LONG_ID, "card", properties), false));
+        assertRefused("maxPostingBytes", transaction -> {
+            transaction.waiveSizeLimits();
+            transaction.addVertex(new VertexRecord(LONG_ID, "card", properties), false);
+        });
+        GraphTransaction restore = runner.front.beginTransaction();
+        restore.waivePostingLimit();
+        assertThatNoException()
+                .isThrownBy(() -> restore.addVertex(new VertexRecord(LONG_ID, "card", properties), false));
         runner.commitWrites(
                 transaction -> transaction.addVertex(new VertexRecord(ElementId.of(5), "card", properties), false));
     }

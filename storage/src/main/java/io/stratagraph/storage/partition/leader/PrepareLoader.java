@@ -139,11 +139,19 @@ final class PrepareLoader implements AutoCloseable {
                             .formatted(heldBytes, term.quota.getMaxHeldBytes()));
             return false;
         }
-        if (!reservation.tryReserveMemory(byteCount)) {
-            listener.onRejected(AbortReason.OVERLOADED, "has no free memory for memoryBytes=" + heldBytes);
-            return false;
+        long nodeBytes = reservation.recordDemand(heldBytes);
+        if (reservation.tryReserveMemory(byteCount)) {
+            return true;
         }
-        return true;
+        if (nodeBytes > term.quota.getMaxNodeBytes()) {
+            listener.onRejected(
+                    AbortReason.TOO_LARGE,
+                    "and the other partitions of its node need memoryBytes=%d or more for the transaction, above maxMemoryBytes=%d; split it, or give storage nodes a larger heap"
+                            .formatted(nodeBytes, term.quota.getMaxNodeBytes()));
+        } else {
+            listener.onRejected(AbortReason.OVERLOADED, "has no free memory for memoryBytes=" + heldBytes);
+        }
+        return false;
     }
 
     private void reserveApply(Contents contents) {

@@ -55,8 +55,13 @@ final class WriteQuota {
         return replicaLimits.getLowestLimits().maxHeldBytes();
     }
 
+    /** Returns the most that one transaction can hold in all partitions that this node leads, if that is idle. */
+    long getMaxNodeBytes() {
+        return ReplicaLimits.computeLimits(pool).maxHeldBytes();
+    }
+
     Reservation openReservation(long transactionId) {
-        Reservation reservation = new Reservation();
+        Reservation reservation = new Reservation(transactionId);
         reservations.put(transactionId, reservation);
         return reservation;
     }
@@ -70,13 +75,13 @@ final class WriteQuota {
     void releaseReservation(long transactionId) {
         Reservation reservation = reservations.remove(transactionId);
         if (reservation != null) {
-            reservation.account.close();
+            reservation.close();
             queuedRewriteBytes -= reservation.rewriteBytes;
         }
     }
 
     void close() {
-        reservations.values().forEach(reservation -> reservation.account.close());
+        reservations.values().forEach(Reservation::close);
         reservations.clear();
     }
 
@@ -89,6 +94,29 @@ final class WriteQuota {
         private final MemoryAccount account = pool.openAccount(null);
         private long rewriteBytes;
         private long applyBytes;
+        private final long transactionId;
+        private long demandBytes;
+
+        Reservation(long transactionId) {
+            this.transactionId = transactionId;
+        }
+
+        /** Records that the share needs {@code heldBytes}, and returns what the transaction's large shares on this node need together. */
+        long recordDemand(long heldBytes) {
+            if (heldBytes < LARGE_BYTES) {
+                return heldBytes;
+            }
+            long addedBytes = heldBytes - demandBytes;
+            demandBytes = heldBytes;
+            return pool.addDemand(transactionId, addedBytes);
+        }
+
+        private void close() {
+            account.close();
+            if (demandBytes > 0) {
+                pool.addDemand(transactionId, -demandBytes);
+            }
+        }
 
         long getHeldBytes() {
             return account.getReservedBytes();
