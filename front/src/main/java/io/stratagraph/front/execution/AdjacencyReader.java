@@ -9,7 +9,6 @@ import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
-import io.stratagraph.model.query.Disjunction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -19,6 +18,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 
 /**
  * Reads adjacency lists as pages of traverser values. Once a query has read many lists, it keeps their first pages, so that
@@ -133,10 +133,10 @@ final class AdjacencyReader {
         return startRead(ids, query);
     }
 
-    /** Reads edges of which later steps keep only those that meet {@code disjunctions}. Other steps must register their own read, so it is not cached. */
+    /** Reads edges of which later steps keep only those that pass {@code laterFilters}. Other steps must register their own read, so it is not cached. */
     CompletableFuture<List<Page<Object>>> readCandidates(
-            List<ElementId> ids, AdjacencyQuery query, List<Disjunction> disjunctions) {
-        return reader.readEdges(ids, query, disjunctions)
+            List<ElementId> ids, AdjacencyQuery query, Predicate<EdgeRecord> laterFilters) {
+        return reader.readEdges(ids, query, laterFilters)
                 .thenApply(pages -> convertPages(pages, query.direction().getOpposite()));
     }
 

@@ -81,11 +81,11 @@ final class ExpandStep implements WindowOperator.Step {
         }
         Bound bound = node.bound();
         if (bound == null
-                && !node.disjunctions().isEmpty()
+                && !node.laterFilters().nodes().isEmpty()
                 && node.getQuery().output() == Output.EDGES
                 && !node.includesTies()
                 && scope.context.transaction.getReader().hasSnapshotIsolation()) {
-            return openLists(window, query -> adjacency.readCandidates(ids, query, node.disjunctions()));
+            return openLists(window, query -> adjacency.readCandidates(ids, query, node.laterFilters()));
         }
         if (bound == null) {
             return openLists(

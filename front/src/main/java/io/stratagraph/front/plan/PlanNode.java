@@ -85,9 +85,9 @@ public sealed interface PlanNode {
             List<AdjacencyQuery> queries,
             boolean includesTies,
             @Nullable Bound bound,
-            List<Disjunction> disjunctions) implements PlanNode {
+            EdgeFilters laterFilters) implements PlanNode {
         public Expand(List<AdjacencyQuery> queries, boolean includesTies, @Nullable Bound bound) {
-            this(queries, includesTies, bound, List.of());
+            this(queries, includesTies, bound, EdgeFilters.NONE);
         }
 
         public AdjacencyQuery getQuery() {

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,18 +86,18 @@ public final class GraphReader {
 
     /** Returns the first page of edges at each vertex. The output of {@code query} must be {@code EDGES}. */
     public CompletableFuture<List<Page<EdgeRecord>>> readEdges(List<ElementId> ids, AdjacencyQuery query) {
-        return readEdges(ids, query, List.of());
+        return readEdges(ids, query, ReadSet.NO_FILTERS);
     }
 
-    /** Like the other overload, for a caller that discards the edges that fail one of {@code disjunctions}. */
+    /** Like the other overload, for a caller that discards the edges that fail {@code laterFilters}. */
     public CompletableFuture<List<Page<EdgeRecord>>> readEdges(
-            List<ElementId> ids, AdjacencyQuery query, List<Disjunction> disjunctions) {
+            List<ElementId> ids, AdjacencyQuery query, Predicate<EdgeRecord> laterFilters) {
         if (state == null) {
             return snapshot.readEdges(ids, query);
         }
         return new EdgeOverlay(state).readEdges(ids, query).thenApply(pages -> {
             for (int index = 0; reads != null && index < pages.size(); index++) {
-                reads.addEdgesRead(ids.get(index), query, disjunctions, pages.get(index));
+                reads.addEdgesRead(ids.get(index), query, laterFilters, pages.get(index));
             }
             return pages;
         });
@@ -132,7 +133,7 @@ public final class GraphReader {
                 ? result
                 : result.thenApply(counts -> {
                     for (int index = 0; index < counts.length; index++) {
-                        readSet.addListRead(ids.get(index), query, List.of(), null, counts[index] == 0);
+                        readSet.addListRead(ids.get(index), query, ReadSet.NO_FILTERS, null, counts[index] == 0);
                     }
                     return counts;
                 });

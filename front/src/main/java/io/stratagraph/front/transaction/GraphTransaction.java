@@ -74,7 +74,7 @@ public final class GraphTransaction {
     /** Like {@link #registerRead}, for the result of {@code query} at {@code vertex}. {@code isEmpty} is false if it is known to have an edge. */
     public void registerListRead(ElementId vertex, AdjacencyQuery query, boolean isEmpty) {
         if (state != null) {
-            state.reads().addListRead(vertex, query, List.of(), null, isEmpty);
+            state.reads().addListRead(vertex, query, ReadSet.NO_FILTERS, null, isEmpty);
         }
     }
 
@@ -138,9 +138,14 @@ public final class GraphTransaction {
         requiresFreeClaims = true;
     }
 
-    /** Exempts the writes that follow from the limits on their bytes, except that of a scalar. Only for one element that a cluster may have held. */
+    /** Exempts the writes that follow from the limits on their bytes, except those of a scalar and of postings. Only for one element that a cluster may have held. */
     public void waiveSizeLimits() {
         getWriteState().writes().getSize().waiveLimits();
+    }
+
+    /** Exempts the writes that follow from {@code maxPostingBytes}. Only for restoring one vertex. */
+    public void waivePostingLimit() {
+        getWriteState().writes().getSize().waivePostingLimit();
     }
 
     /** Runs {@code listener} if the writes so far are rolled back or aborted. */

@@ -10,7 +10,6 @@ import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
-import io.stratagraph.model.query.Disjunction;
 import io.stratagraph.model.query.EdgeRanges;
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +37,15 @@ final class ReadSet {
     private static final int MAX_FILTER_LIST_COUNT = 64;
 
     private static final Set<Operator> INEQUALITIES = Set.of(Operator.LT, Operator.LTE, Operator.GT, Operator.GTE);
+
+    static final Predicate<EdgeRecord> NO_FILTERS = _ -> true;
+
+    /** The filters of one read of edges: those of storage, and those of the front server. */
+    private record ListFilters(List<PropertyFilter> filters, Predicate<EdgeRecord> laterFilters) {
+        boolean testEdge(EdgeRecord edge) {
+            return filters.stream().allMatch(filter -> filter.test(edge)) && laterFilters.test(edge);
+        }
+    }
 
     private final WriteSet writes;
     private final Set<ReadCondition> distinctConditions = new HashSet<>();
@@ -52,7 +61,7 @@ final class ReadSet {
     private final Set<ReadCondition> snapshotReads = new LinkedHashSet<>();
 
     /** The filters of the queries behind each of the {@link #snapshotReads} of edges, whose bounds may accept more edges. */
-    private final Map<ReadCondition, List<Disjunction.Alternative>> snapshotFilters = new HashMap<>();
+    private final Map<ReadCondition, List<ListFilters>> snapshotFilters = new HashMap<>();
 
     /** The vertices of which a query has read all properties, with the strictest isolation of those reads. */
     private final Map<ElementId, Isolation> wholeReads = new HashMap<>();
@@ -165,18 +174,18 @@ final class ReadSet {
     /**
      * Adds what the result of {@code query} at {@code vertex} depends on.
      *
-     * @param disjunctions the caller discards the edges that fail one of them
+     * @param laterFilters the caller discards the edges that fail it
      * @param lastEdge the edge with which the result reached the limit, or null
      * @param isEmpty false if the result is known to have an edge
      */
     void addListRead(
             ElementId vertex,
             AdjacencyQuery query,
-            List<Disjunction> disjunctions,
+            Predicate<EdgeRecord> laterFilters,
             @Nullable EdgeRecord lastEdge,
             boolean isEmpty) {
         if (isolation == Isolation.SNAPSHOT && mayPrecedeAddition(query, isEmpty)) {
-            Disjunction.Alternative filters = new Disjunction.Alternative(List.of(), query.filters(), disjunctions);
+            ListFilters filters = new ListFilters(query.filters(), laterFilters);
             query.forEachReadCondition(vertex, lastEdge, read -> addSnapshotListRead(read, filters));
             checkConditionCount();
         } else {
@@ -184,14 +193,12 @@ final class ReadSet {
         }
     }
 
-    private void addSnapshotListRead(ReadCondition read, Disjunction.Alternative filters) {
+    private void addSnapshotListRead(ReadCondition read, ListFilters filters) {
         snapshotReads.add(read);
-        List<Disjunction.Alternative> filterLists = snapshotFilters.computeIfAbsent(read, _ -> new ArrayList<>(1));
+        List<ListFilters> filterLists = snapshotFilters.computeIfAbsent(read, _ -> new ArrayList<>(1));
         if (filterLists.size() <= MAX_FILTER_LIST_COUNT && !filterLists.contains(filters)) {
             filterLists.add(
-                    filterLists.size() < MAX_FILTER_LIST_COUNT
-                            ? filters
-                            : new Disjunction.Alternative(List.of(), List.of(), List.of()));
+                    filterLists.size() < MAX_FILTER_LIST_COUNT ? filters : new ListFilters(List.of(), NO_FILTERS));
         }
     }
 
@@ -209,11 +216,12 @@ final class ReadSet {
     }
 
     /** Adds what the query's {@code result} at {@code vertex} depends on. No edge after a reached limit can change it. */
-    void addEdgesRead(ElementId vertex, AdjacencyQuery query, List<Disjunction> disjunctions, Page<EdgeRecord> result) {
+    void addEdgesRead(
+            ElementId vertex, AdjacencyQuery query, Predicate<EdgeRecord> laterFilters, Page<EdgeRecord> result) {
         List<EdgeRecord> edges = result.items();
         // The transaction may have changed the order value of an edge after storage selected it.
         boolean endsAtLimit = !edges.isEmpty() && edges.size() >= query.limit() && !isReplaced(edges.getLast());
-        addListRead(vertex, query, disjunctions, endsAtLimit ? edges.getLast() : null, edges.isEmpty());
+        addListRead(vertex, query, laterFilters, endsAtLimit ? edges.getLast() : null, edges.isEmpty());
     }
 
     /** Returns the condition that covers the half of {@code edge} in {@code direction}, and its parallel edges. */

@@ -1,6 +1,5 @@
 package io.stratagraph.model.query;
 
-import io.stratagraph.model.graph.EdgeRecord;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -9,14 +8,6 @@ import org.jspecify.annotations.Nullable;
 public record Disjunction(List<Alternative> alternatives) {
     /** Accepts the elements with one of the {@code labels}, or any if there are none, that meet all its other conditions. */
     public record Alternative(List<String> labels, List<PropertyFilter> filters, List<Disjunction> disjunctions) {
-        public boolean testEdge(EdgeRecord edge) {
-            return (labels.isEmpty() || labels.contains(edge.key().label()))
-                    && filters.stream().allMatch(filter -> filter.test(edge))
-                    && disjunctions.stream()
-                            .allMatch(disjunction -> disjunction.alternatives.stream()
-                                    .anyMatch(alternative -> alternative.testEdge(edge)));
-        }
-
         /** Returns {@code query} with these labels and filters too, or null if no label is left. */
         public @Nullable VertexQuery narrowQuery(VertexQuery query) {
             List<String> commonLabels = labels.stream()

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.front.transaction.Isolation;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A snapshot write checks edges with a disjunction, and adds an edge after a concurrent write has added one. */
+/** A snapshot write checks edges with filters that storage does not evaluate, and adds an edge after a concurrent write has added one. */
 class SnapshotEdgeCheckTest {
     private final ScriptRunner runner = new ScriptRunner(3);
 
@@ -21,12 +23,21 @@ class SnapshotEdgeCheckTest {
             not(has('time', outside(1, 1000))) | false
             not(or(has('disputed'), has('time', gt(9)))) | false
             where(outV().has('value', outside(3, 1000))) | false
+            has('status', containing('fraud')) | true
+            has('status', containing('ok')) | false
+            has('status', endingWith('aud')) | true
+            hasNot('status') | true
+            not(has('status', 'ok')) | true
+            not(has('status', 'fraud')) | false
+            not(or(has('status', 'ok'), outV().has('value', -1))) | true
+            not(and(has('status', 'ok'), outV().has('value', -1))) | false
+            not(has('status', 'ok').hasId('other')) | false
             """)
     void commitsOnlyIfTheAddedEdgeFailsTheCheck(String check, boolean commits) {
         GraphTransaction transaction = runner.front.beginTransaction();
         transaction.setIsolation(Isolation.SNAPSHOT);
         String script =
-                "g.with('isolation', 'snapshot').V(0).not(inE('paid').%s).addE('paid').from(V(1)).property('time', 5)"
+                "g.with('isolation', 'snapshot').V(0).not(inE('paid').%s).addE('paid').from(V(1)).property('time', 5).property('status', 'ok')"
                         .formatted(check);
         assertThat(runner.front
                         .run(() -> runner.startScript(transaction, script))
@@ -36,5 +47,20 @@ class SnapshotEdgeCheckTest {
         runner.commitWrites(other -> other.addEdge(ScriptRunner.createEdge(2, 0, 5)));
 
         assertThat(runner.front.tryCommit(transaction)).isEqualTo(commits);
+    }
+
+    @Test
+    void appliesTheFiltersOfAnEarlierRequestThatOnlyReads() {
+        GraphTransaction transaction = runner.front.beginTransaction();
+        transaction.setIsolation(Isolation.SNAPSHOT);
+        for (String steps : List.of(
+                "inE('paid').has('status', containing('fraud')).count()",
+                "addE('paid').from(V(1)).property('status', 'ok')")) {
+            runner.front.run(() -> runner.startScript(transaction, "g.with('isolation', 'snapshot').V(0)." + steps));
+        }
+
+        runner.commitWrites(other -> other.addEdge(ScriptRunner.createEdge(2, 0, 5)));
+
+        assertThat(runner.front.tryCommit(transaction)).isTrue();
     }
 }

@@ -27,15 +27,6 @@ final class DisjunctionRules {
                 .toList();
     }
 
-    /** Returns disjunctions that each element meets that passes the nodes of {@code run}. */
-    static List<Disjunction> findDisjunctions(List<PlanNode> run) {
-        return run.stream()
-                .flatMap(node ->
-                        findDisjunctions(node instanceof Has has ? has.filter() : ElementFilter.ALL, Stream.of(node))
-                                .stream())
-                .toList();
-    }
-
     private static Disjunction.Alternative toAlternative(List<PlanNode> condition) {
         // A later step such as count() can have a result although a filter failed.
         List<PlanNode> run = condition.stream().allMatch(Filter.class::isInstance) ? condition : List.of();

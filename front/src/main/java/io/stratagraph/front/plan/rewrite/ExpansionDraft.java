@@ -1,5 +1,6 @@
 package io.stratagraph.front.plan.rewrite;
 
+import io.stratagraph.front.plan.EdgeFilters;
 import io.stratagraph.front.plan.ElementFilter;
 import io.stratagraph.front.plan.PlanNode;
 import io.stratagraph.front.plan.PlanNode.Bound;
@@ -9,7 +10,6 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.AdjacencyQuery.Output;
-import io.stratagraph.model.query.Disjunction;
 import io.stratagraph.model.query.PropertyOrder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +41,7 @@ final class ExpansionDraft {
     Bound bound;
 
     /** What later filters require of the edges. Snapshot isolation tests added edges against them. */
-    List<Disjunction> disjunctions;
+    EdgeFilters laterFilters;
 
     ExpansionDraft(Expand expand) {
         AdjacencyQuery query = expand.getQuery();
@@ -56,7 +56,7 @@ final class ExpansionDraft {
         keys = query.propertyKeys();
         includesTies = expand.includesTies();
         bound = expand.bound();
-        disjunctions = expand.disjunctions();
+        laterFilters = expand.laterFilters();
     }
 
     void restrictLimit(long maxCount) {
@@ -73,7 +73,7 @@ final class ExpansionDraft {
         AdjacencyQuery first = createQuery(directions.getFirst());
         List<AdjacencyQuery> queries =
                 directions.size() == 1 ? List.of(first) : List.of(first, createQuery(directions.getLast()));
-        return new Expand(queries, includesTies, bound, disjunctions);
+        return new Expand(queries, includesTies, bound, laterFilters);
     }
 
     private AdjacencyQuery createQuery(Direction direction) {

@@ -1,5 +1,6 @@
 package io.stratagraph.front.plan.rewrite;
 
+import io.stratagraph.front.plan.EdgeFilters;
 import io.stratagraph.front.plan.ElementFilter;
 import io.stratagraph.front.plan.KeyDemand;
 import io.stratagraph.front.plan.PathMode;
@@ -147,11 +148,9 @@ public final class PushdownRules {
         if (draft.limit == AdjacencyQuery.NO_LIMIT) {
             if (draft.output == Output.EDGES) {
                 draft.filter = takeFilters(next, draft.filter, false);
-                if (query.isMutating()) {
-                    draft.disjunctions = DisjunctionRules.findDisjunctions(plan.subList(next, plan.size()).stream()
-                            .takeWhile(this::isInRun)
-                            .toList());
-                }
+                draft.laterFilters = EdgeFilters.of(plan.subList(next, plan.size()).stream()
+                        .takeWhile(this::isInRun)
+                        .toList());
             }
             draft.neighbor = draft.neighbor == null ? takeNeighbor(draft, next) : draft.neighbor;
             planOrder(draft, next, hasSingleInput && expand.queries().size() == 1);
