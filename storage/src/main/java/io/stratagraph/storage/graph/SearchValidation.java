@@ -1,7 +1,9 @@
 package io.stratagraph.storage.graph;
 
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.query.SearchCondition;
+import io.stratagraph.protocol.storage.StorageMethods;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -59,10 +61,12 @@ public final class SearchValidation {
         return address == store.getEndAddress();
     }
 
-    /** Returns whether the next changes add a match, or history cannot tell. The result may be complete at once. */
+    /** Returns whether the next changes add a match. The result may be complete at once, and fails if history cannot tell. */
     public CompletableFuture<Boolean> testNextSlice() {
         if (!store.isRetained(address)) {
-            return CompletableFuture.completedFuture(true);
+            return CompletableFuture.failedFuture(StratagraphException.retryable(
+                    "the snapshot at timestamp=%d %s, which heavy writes or a change of leader shorten; keep the transaction shorter"
+                            .formatted(startTimestamp, StorageMethods.EXPIRED_SNAPSHOT_CAUSE)));
         }
         List<Change> changes = new ArrayList<>();
         for (int count = 0; count < MAX_SLICE_CHUNK_COUNT && !isCurrent(); count++) {

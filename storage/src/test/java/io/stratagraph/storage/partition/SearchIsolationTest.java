@@ -232,6 +232,19 @@ class SearchIsolationTest {
     }
 
     @Test
+    void reportsCollectedHistoryAndNotAnAddedResult() {
+        TransactionKey searcher = client.createKey();
+        for (int count = 0; count < 12; count++) {
+            client.commit(new Mutation.SetProperty(vertex, "text", List.of(PropertyValue.of("x".repeat(500_000)))));
+        }
+
+        assertThat(cluster.await(startSearch(0, searcher, SEARCH)))
+                .isInstanceOfSatisfying(
+                        Aborted.class,
+                        aborted -> assertThat(aborted.message()).contains("older than the retained history"));
+    }
+
+    @Test
     void rejectsSearchWhoseMatchPrecedesTheRestartOfTheLeader() {
         TransactionKey searcher = client.createKey();
         client.commit(createMatch());

@@ -258,8 +258,7 @@ public final class PrepareService {
                 reject(record.key(), vote, describeConflict(excludedRead));
                 return;
             }
-            if (searchCheck != null
-                    && !searchCheck.tryPass(this, () -> reject(record.key(), vote, SearchCheck.CONFLICT))) {
+            if (searchCheck != null && !searchCheck.tryPass(this, rejection -> reject(record.key(), vote, rejection))) {
                 return;
             }
             Footprint conflict = term.locks.findConflict(footprints);

@@ -1,5 +1,6 @@
 package io.stratagraph.storage.partition.leader;
 
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.query.SearchCondition;
 import io.stratagraph.protocol.transaction.AbortReason;
 import io.stratagraph.protocol.transaction.TransactionStatus.Aborted;
@@ -9,6 +10,7 @@ import io.stratagraph.storage.graph.SearchValidation;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Validates the searches of one prepare against applied commits, in as many tasks as that takes. */
 final class SearchCheck {
@@ -33,20 +35,34 @@ final class SearchCheck {
     }
 
     /** Returns true if no applied commit adds a match. Otherwise runs {@code rejection} now, or {@code retry} in a later task. */
-    boolean tryPass(Runnable retry, Runnable rejection) {
+    boolean tryPass(Runnable retry, Consumer<Aborted> rejection) {
         if (!hasFailed() && !validation.isCurrent()) {
             lastSlice = term.getNanos() - deadlineNanos < 0
                     ? Futures.callSafely(validation::testNextSlice)
-                    : CompletableFuture.completedFuture(true);
+                    : CompletableFuture.failedFuture(StratagraphException.retryable(
+                            "testing the commits since its snapshot took longer than timeoutMillis="
+                                    + TimeUnit.NANOSECONDS.toMillis(TIMEOUT_NANOS)));
         }
         if (hasFailed()) {
-            rejection.run();
+            rejection.accept(
+                    lastSlice.isCompletedExceptionally() ? describeFailure(lastSlice.exceptionNow()) : CONFLICT);
         } else if (lastSlice.isDone() && validation.isCurrent()) {
             return true;
         } else {
             lastSlice.whenComplete((_, _) -> term.context.loop().execute(WorkClass.COMMIT, retry));
         }
         return false;
+    }
+
+    /** A conflict cannot be ruled out, and the client's remedy is the same. */
+    private Aborted describeFailure(Throwable failure) {
+        return new Aborted(
+                AbortReason.CONFLICT,
+                "Partition=%d cannot validate the searches of the transaction: %s"
+                        .formatted(
+                                term.state.getPartition(),
+                                failure instanceof StratagraphException known ? known.getDetail() : failure.toString()),
+                null);
     }
 
     private boolean hasFailed() {
