@@ -18,3 +18,7 @@ knows of the failure.
 
 **Test.** `TransactionSessionTest.commitsNothingAfterARefusedRequest` and
 `commitsNothingAfterARequestHasTimedOutAtAnotherFrontServer`.
+
+**Open.** A client that ignores such an error can still commit at the front server that holds the transaction. That server has received the same messages
+as if the request had never been sent, so the only remedy is to withhold the error until storage is reachable. That was argued and not built: every request
+of a session would then hang through an outage. `verification/known-issues/commit_after_unrecorded_refusal.py` is expected to fail.

@@ -10,7 +10,12 @@ Found by an independent model that tested the stock drivers.
 `RollbackFence` refuses a write on another connection as retryable, until one is sent a second time.
 
 **Cost.** One more commit for such a rollback, one more read per write that commits by itself in a session, and one retry for
-a client with a pool. A script that is delayed beyond that retry, or into the next transaction on the same front server, is
-still not recognized.
+a client with a pool.
 
-**Test.** `TransactionSessionTest.commitsNoScriptThatARollbackMayHaveOvertaken`.
+**The next transaction.** A write or a commit on another connection than the `begin()` checks the fence too, and a `begin()` that replaces a transaction
+sets it. The refusal ends the transaction and lifts the fence for its retry.
+
+**Open.** A second script that is delayed into that retry is admitted. Its messages equal those of a client with a pool, so refusing it would keep such a client
+from ever committing. `KnownQueryIssuesTest.keepsASecondDelayedScriptOutOfTheRetriedTransaction` is expected to fail.
+
+**Test.** `TransactionSessionTest.commitsNoScriptThatARollbackMayHaveOvertaken` and `keepsADelayedScriptOutOfTheNextTransactionAndAdmitsTheRetry`.

@@ -7,12 +7,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
 
 /**
- * Keeps a script that was still in transit when its transaction was rolled back from committing by itself.
+ * Keeps a script that was still in transit when its transaction was rolled back from committing, by itself or in a later transaction.
  *
  * <p>Only the connection that carried the rollback shows that a script was sent after it. On any other, a write is refused
- * as retryable until one is sent again, which no client does for a transaction that it has rolled back.
+ * as retryable until one is sent again, which no client does for a transaction that it has rolled back. Inside a transaction,
+ * the refusal ends that transaction, and the retry is admitted.
  */
 final class RollbackFence {
+    /** The token after a refusal inside a transaction. Its rollback sets no fence, or a client with a pool would never commit. */
+    private static final long REFUSED = -1;
+
     /** Its token has the id of the rollback's connection in the upper half, and the hash of the last refused write in the lower. */
     private final SessionClaim claim;
 
@@ -21,7 +25,14 @@ final class RollbackFence {
     }
 
     CompletableFuture<Long> recordRollback(int connectionId, long deadlineNanos) {
-        return claim.getAndUpdate(deadlineNanos, _ -> createToken(connectionId, 0));
+        return claim.getAndUpdate(
+                deadlineNanos, stored -> stored == REFUSED ? SessionClaim.NONE : createToken(connectionId, 0));
+    }
+
+    /** Returns whether a write or a commit that arrived on {@code connectionId} may join a transaction that another connection began. */
+    CompletableFuture<Boolean> tryAdmitToTransaction(int connectionId, long deadlineNanos) {
+        return claim.getAndUpdate(deadlineNanos, stored -> isOpen(stored, connectionId) ? stored : REFUSED)
+                .thenApply(stored -> isOpen(stored, connectionId));
     }
 
     /** Returns whether {@code write}, which arrived on {@code connectionId}, may commit by itself. */
@@ -38,7 +49,7 @@ final class RollbackFence {
     }
 
     private static boolean isOpen(long token, int connectionId) {
-        return token == SessionClaim.NONE || token >> Integer.SIZE == connectionId;
+        return token == SessionClaim.NONE || token == REFUSED || token >> Integer.SIZE == connectionId;
     }
 
     private static long createToken(long connectionId, int writeHash) {

@@ -76,6 +76,9 @@ final class Session {
     /** The login of the request that began {@link #transaction}. */
     private Login owner = Login.UNRESTRICTED;
 
+    /** The id of the connection that began {@link #transaction}. */
+    private int firstConnectionId;
+
     /** Whether a script has run {@code g.tx().begin()} for the current or the last transaction. */
     private boolean isBegunByScript;
 
@@ -163,6 +166,8 @@ final class Session {
         return enqueueTask(() -> {
             if (transaction != null) {
                 failTransaction(ErrorCode.RETRYABLE, reason);
+                // No response has reported this, so a begin() that means to join the transaction must not replace it.
+                token = SessionClaim.NONE;
             }
             return CompletableFuture.completedFuture(null);
         });
@@ -310,9 +315,9 @@ final class Session {
             return isReplaceable(stored, query) ? newToken : SessionClaim.ABORTED;
         };
         return convertClaimError(claim.getAndUpdate(request.deadlineNanos(), update))
-                .thenAccept(stored -> {
+                .thenCompose(stored -> {
                     if (isOpenTransaction(stored)) {
-                        return;
+                        return checkFence(submitted);
                     }
                     boolean isReplaced = isReplaceable(stored, query);
                     discardTransaction();
@@ -323,6 +328,32 @@ final class Session {
                                 "the transaction has ended because its connection was lost, or its requests reached several "
                                         + "front servers, which a load balancer must prevent; roll back and run it again");
                     }
+                    // A begin that replaces a transaction also rolls it back.
+                    return stored == SessionClaim.NONE
+                            ? CompletableFuture.completedFuture(null)
+                            : convertClaimError(rollbackFence.recordRollback(
+                                            submitted.connection().getId(), request.deadlineNanos()))
+                                    .thenAccept(_ -> {});
+                });
+    }
+
+    /** Fails if {@code submitted} would write or commit in the open transaction, but may have been sent for an earlier one. */
+    private CompletableFuture<Void> checkFence(SessionRequest submitted) {
+        QueryRequest request = submitted.request();
+        Query query = request.query();
+        int connectionId = submitted.connection().getId();
+        if (connectionId == firstConnectionId
+                || !(isBegunByScript || query.isScript())
+                || !(query.isMutating() || query.getTransactionEnd() == TransactionControl.COMMIT)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return convertClaimError(rollbackFence.tryAdmitToTransaction(connectionId, request.deadlineNanos()))
+                .thenAccept(isAdmitted -> {
+                    if (!isAdmitted) {
+                        throw failTransaction(
+                                ErrorCode.RETRYABLE,
+                                "a request on another connection may belong to an earlier transaction that was rolled back");
+                    }
                 });
     }
 
@@ -330,7 +361,7 @@ final class Session {
         return transaction != null && storedToken == token;
     }
 
-    /** An open transaction never ends without an error, even if its claim is gone. A begin replaces a failed one. */
+    /** An open transaction never ends without an error, even if its claim is gone. A begin replaces one whose failure was reported. */
     private boolean isReplaceable(long storedToken, Query query) {
         return (storedToken == SessionClaim.NONE && transaction == null)
                 || (query.beginsTransaction() && (storedToken < 0 || storedToken == token));
@@ -408,6 +439,7 @@ final class Session {
         }
         if (transaction == null) {
             owner = submitted.login();
+            firstConnectionId = submitted.connection().getId();
             isBegunByScript = false;
             awaitsCommit = false;
         }

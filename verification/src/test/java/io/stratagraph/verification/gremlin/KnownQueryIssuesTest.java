@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.verification.cluster.TestCluster;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
@@ -43,12 +42,15 @@ class KnownQueryIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void keepsADelayedScriptOutOfTheNextTransactionOfItsSession() throws Exception {
+    void keepsASecondDelayedScriptOutOfTheRetriedTransaction() throws Exception {
         try (WebSocketProbe first = new WebSocketProbe(cluster.getEndpoint(0), "test");
                 WebSocketProbe delayed = new WebSocketProbe(cluster.getEndpoint(0), "test")) {
             for (String script : List.of("g.tx().begin()", "g.addV('debit')", "g.tx().rollback()", "g.tx().begin()")) {
                 first.submit("session", script);
             }
+            delayed.submit("session", "g.addV('fee')");
+            first.submit("session", "g.tx().rollback()");
+            first.submit("session", "g.tx().begin()");
             delayed.submit("session", "g.addV('credit')");
             first.submit("session", "g.tx().commit()");
         }
@@ -64,19 +66,6 @@ class KnownQueryIssuesTest {
         assertThat(cluster.connect(0).V("EUR", "USD").properties().id().toList())
                 .hasSize(2)
                 .doesNotHaveDuplicates();
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void refusesAUniqueIndexOverStoredNumbersThatAreEqualAfterRounding(@TempDir Path directory) throws Exception {
-        http.query("g.addV('plan').property('price', 19.99f).addV('plan').property('price', 19.99m)");
-        Path schema = Files.writeString(
-                directory.resolve("schema.yaml"),
-                "indexes: [{label: plan, property: price, type: double, unique: true}]");
-
-        TestCluster.CommandResult result = cluster.runCommand("schema", "apply", schema.toString());
-
-        assertThat(result.exitStatus()).as("%s", result).isEqualTo(1);
     }
 
     /** The last of three payments to the hub has the amount of its second outgoing one. */

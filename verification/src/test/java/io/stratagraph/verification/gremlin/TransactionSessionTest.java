@@ -453,6 +453,22 @@ class TransactionSessionTest {
     }
 
     @Test
+    void reportsALostConnectionBeforeABeginReplacesItsTransaction() throws Exception {
+        String script = "g.tx().begin(); g.addV('%s').property('number', %d)";
+        WebSocketProbe lost = openProbe(0, DOTNET);
+        assertThat(lost.submit(sessionId, script.formatted(sessionId, 1))).isEqualTo(OK);
+        lost.close();
+        WebSocketProbe reconnected = openProbe(0, DOTNET);
+        assertThat(readWrittenNumbers()).isEmpty();
+
+        assertThat(reconnected.submit(sessionId, script.formatted(sessionId, 2)))
+                .startsWith("RETRYABLE: ");
+        assertThat(reconnected.submit(sessionId, script.formatted(sessionId, 3) + "; g.tx().commit()"))
+                .isEqualTo(OK);
+        assertThat(readWrittenNumbers()).containsExactly(3);
+    }
+
+    @Test
     @Timeout(60)
     void endsATransactionWithAnyOfItsConnections() throws Exception {
         WebSocketProbe first = openProbe(0, DOTNET);
@@ -641,6 +657,39 @@ class TransactionSessionTest {
         assertThat(delayed.submit(sessionId, write.formatted(sessionId, 4))).isEqualTo(OK);
         assertThat(delayed.submit(sessionId, write.formatted(sessionId, 5))).isEqualTo(OK);
         assertThat(readWrittenNumbers()).containsExactlyInAnyOrder(2, 4, 5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, false"})
+    void keepsADelayedScriptOutOfTheNextTransactionAndAdmitsTheRetry(boolean rollsBack, boolean isCommitDelayed)
+            throws Exception {
+        WebSocketProbe first = openProbe(0, DOTNET);
+        WebSocketProbe second = openProbe(0, DOTNET);
+        String write = "g.addV('%s').property('number', %d)";
+        assertThat(first.submit(sessionId, "g.tx().begin(); " + write.formatted(sessionId, 1)))
+                .isEqualTo(OK);
+        assertThat(first.submit(sessionId, rollsBack ? "g.tx().rollback()" : "g.fail()")
+                        .equals(OK))
+                .isEqualTo(rollsBack);
+        assertThat(first.submit(sessionId, "g.tx().begin(); " + write.formatted(sessionId, 2)))
+                .isEqualTo(OK);
+
+        assertThat(second.submit(sessionId, isCommitDelayed ? "g.tx().commit()" : write.formatted(sessionId, 3)))
+                .startsWith("RETRYABLE: ");
+        assertThat(first.submit(sessionId, "g.tx().commit()")).startsWith("RETRYABLE: ");
+        assertThat(readWrittenNumbers()).isEmpty();
+
+        List<String> retry = List.of(
+                "g.tx().rollback()",
+                "g.tx().begin()",
+                write.formatted(sessionId, 4),
+                write.formatted(sessionId, 5),
+                "g.tx().commit()");
+        for (int index = 0; index < retry.size(); index++) {
+            assertThat((index % 2 == 0 ? first : second).submit(sessionId, retry.get(index)))
+                    .isEqualTo(OK);
+        }
+        assertThat(readWrittenNumbers()).containsExactlyInAnyOrder(4, 5);
     }
 
     @ParameterizedTest
