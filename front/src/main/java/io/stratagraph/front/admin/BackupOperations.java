@@ -3,6 +3,7 @@ package io.stratagraph.front.admin;
 import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.front.server.access.Role;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.backup.BackupMethods;
@@ -13,6 +14,7 @@ import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.runtime.NodeRuntime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -77,15 +79,17 @@ public final class BackupOperations {
         return PinnedSnapshot.pinAllReplicas(runtime, view, timestamp).thenApply(pinned -> new Session(pinned, schema));
     }
 
-    /** The data may still violate an index that is being built. */
+    /** The data may still violate an index that is being built, so the backup has the unique index that it is to replace. */
     private static SchemaSpec getReadySchema(Schema schema, long timestamp) {
+        List<IndexDefinition> indexes = new ArrayList<>(schema.indexes());
+        indexes.removeIf(index -> !index.isReadyAt(timestamp));
+        for (IndexDefinition dropping : schema.listNeededDroppingIndexes()) {
+            if (indexes.stream().noneMatch(index -> index.covers(dropping.label(), dropping.property()))) {
+                indexes.add(dropping);
+            }
+        }
         return new SchemaSpec(
-                schema.indexes().stream()
-                        .filter(index -> index.isReadyAt(timestamp))
-                        .map(SchemaSpec.Index::of)
-                        .toList(),
-                schema.edgeOrders(),
-                schema.expiryRules());
+                indexes.stream().map(SchemaSpec.Index::of).toList(), schema.edgeOrders(), schema.expiryRules());
     }
 
     private CompletableFuture<byte[]> readPage(PageRequest request) {

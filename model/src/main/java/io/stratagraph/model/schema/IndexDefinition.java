@@ -54,9 +54,12 @@ public record IndexDefinition(
         return property.equals(otherProperty) && label.equals(otherLabel);
     }
 
-    /** Returns whether both indexes are unique on one property, and exactly one of them is on all labels. */
+    /** Returns whether both indexes are unique on one property, and some label is covered by both. */
     public boolean overlapsUniqueIndex(IndexDefinition other) {
-        return unique && other.unique && property.equals(other.property) && label.isEmpty() != other.label.isEmpty();
+        return unique
+                && other.unique
+                && property.equals(other.property)
+                && (acceptsLabel(other.label) || other.acceptsLabel(label));
     }
 
     public boolean acceptsLabel(String vertexLabel) {

@@ -71,6 +71,16 @@ public record Schema(
         return found;
     }
 
+    /** Returns the dropping indexes that keep values unique until a building index does, the latest drop first. */
+    public List<IndexDefinition> listNeededDroppingIndexes() {
+        List<IndexDefinition> building = withoutRebuilds().indexes.stream()
+                .filter(IndexDefinition::isBuilding)
+                .toList();
+        return indexes.stream()
+                .filter(index -> index.isDropping() && building.stream().anyMatch(index::overlapsUniqueIndex))
+                .toList();
+    }
+
     /** Returns this version without its dropping indexes. */
     public Schema withoutDroppingIndexes() {
         return new Schema(

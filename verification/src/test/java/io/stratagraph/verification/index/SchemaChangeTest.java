@@ -33,6 +33,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SchemaChangeTest {
     private static final int VERTEX_COUNT = 3000;
@@ -130,6 +132,36 @@ class SchemaChangeTest {
         }
 
         assertThat(listIndexes()).containsExactly(onAllLabels);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void valuesStayUniqueWhenAnInterruptedChangeIsReverted(boolean isWidening) {
+        front.applySchema(UNIQUE_INDEX);
+        startChange(isWidening ? List.of(new SchemaSpec.Index("", KEY, IndexType.STRING, true)) : List.of());
+        startChange(List.of(UNIQUE_INDEX));
+
+        BuildProgress progress = BuildProgress.of(false, "");
+        while (!progress.done()) {
+            progress = front.advanceBuild(progress.continuation());
+            assertThatThrownBy(() -> front.set(0, "value999")).hasMessageStartingWith("CONSTRAINT_VIOLATION");
+            assertThat(front.find("value999")).containsExactly(999L);
+        }
+
+        assertThat(listIndexes()).containsExactly(UNIQUE_INDEX);
+        assertThat(front.verifyGraph().hasDifferences()).isFalse();
+    }
+
+    @Test
+    void backupHasAUniqueIndexWhoseReplacementIsBuilding() {
+        front.applySchema(UNIQUE_INDEX);
+        startChange(List.of(new SchemaSpec.Index("", KEY, IndexType.STRING, true)));
+
+        assertThat(front.beginBackup().schema().indexes()).containsExactly(UNIQUE_INDEX);
+    }
+
+    private void startChange(List<SchemaSpec.Index> indexes) {
+        front.run(() -> new SchemaStore(front.view).apply(new SchemaSpec(indexes, List.of()), ApplyOptions.ALLOW_DROP));
     }
 
     @Test

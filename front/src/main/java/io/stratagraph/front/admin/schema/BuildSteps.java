@@ -138,15 +138,8 @@ final class BuildSteps {
     }
 
     static boolean hasRemovableDrops(Schema schema) {
-        return schema.indexes().stream().anyMatch(IndexDefinition::isDropping) && !needsDroppingIndex(schema);
-    }
-
-    /** Returns whether a dropping index still keeps values unique that a building index with a wider or narrower label covers. */
-    private static boolean needsDroppingIndex(Schema schema) {
-        return schema.withoutRebuilds().indexes().stream()
-                .filter(IndexDefinition::isBuilding)
-                .anyMatch(building -> schema.indexes().stream()
-                        .anyMatch(index -> index.isDropping() && index.overlapsUniqueIndex(building)));
+        return schema.indexes().stream().anyMatch(IndexDefinition::isDropping)
+                && schema.listNeededDroppingIndexes().isEmpty();
     }
 
     /** A partition refuses a scan as retryable until it has resolved every transaction of an earlier schema. */
