@@ -34,7 +34,8 @@ final class GraphCommand {
             description =
                     "Remove the differences that `graph verify` finds. An edge without a vertex is removed, and the second holder of a unique value loses it. Exits with 1, and changes nothing, if replicas differ.")
     int repairGraph(@Mixin EndpointOptions endpoint, @Mixin OutputOptions output) {
-        AuditReport report = endpoint.createClient().callWithoutTimeout(AdminProtocol.REPAIR_GRAPH);
+        AuditReport report = endpoint.createClient()
+                .callWithoutTimeout(AdminProtocol.REPAIR_GRAPH, new AdminProtocol.AuditRequest());
         output.printResult(report, formatReport(report, "Repaired %d differences; the front server's log names each."));
         return report.hasDamagedReplicas() ? ExitCode.SOFTWARE : ExitCode.OK;
     }

@@ -58,7 +58,9 @@ public record VerificationClient(FrontServers servers, Consumer<String> progress
                         1,
                         1,
                         index -> callWithFailover(
-                                index, server -> server.callWithoutTimeout(AdminProtocol.VERIFY_GRAPH)),
+                                index,
+                                server -> server.callWithoutTimeout(
+                                        AdminProtocol.VERIFY_GRAPH, new AdminProtocol.AuditRequest())),
                         _ -> progressListener.accept("Verifying: %d s so far"
                                 .formatted(TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos))))
                 .getFirst();

@@ -2,12 +2,16 @@ package io.stratagraph.front.admin;
 
 import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.front.server.access.Role;
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.admin.AdminProtocol;
+import io.stratagraph.protocol.admin.Json;
 import io.stratagraph.protocol.audit.AuditReport;
 import io.stratagraph.protocol.audit.GraphAudit;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.runtime.NodeRuntime;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** The operator commands that audit claims and edge halves. Each returns an {@link AuditReport}. */
 public final class GraphOperations {
@@ -16,7 +20,21 @@ public final class GraphOperations {
 
     public static List<AdminOperation> create(NodeRuntime runtime, ClusterView view) {
         return List.of(
-                JsonOperation.of(AdminProtocol.VERIFY_GRAPH, Role.ADMIN, () -> GraphAudit.verifyGraph(runtime, view)),
-                JsonOperation.of(AdminProtocol.REPAIR_GRAPH, Role.ADMIN, () -> GraphAudit.repairGraph(runtime, view)));
+                createOperation(AdminProtocol.VERIFY_GRAPH.name(), () -> GraphAudit.verifyGraph(runtime, view)),
+                createOperation(AdminProtocol.REPAIR_GRAPH.name(), () -> GraphAudit.repairGraph(runtime, view)));
+    }
+
+    /** A client without an {@link AdminProtocol.AuditRequest} would read the report of damaged replicas as clean, so it gets an error. */
+    static AdminOperation createOperation(String name, Supplier<CompletableFuture<AuditReport>> audit) {
+        return new AdminOperation(
+                name,
+                Role.ADMIN,
+                body -> audit.get().thenApply(report -> {
+                    if (body.length == 0 && report.hasDamagedReplicas()) {
+                        throw StratagraphException.constraintViolation(
+                                "Replicas differ, so nothing else was checked or repaired. `graph verify` of release 0.3.0 or later names the damaged nodes and the remedy");
+                    }
+                    return Json.toBytes(report);
+                }));
     }
 }

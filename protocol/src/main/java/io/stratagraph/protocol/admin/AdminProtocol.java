@@ -57,10 +57,10 @@ public final class AdminProtocol {
 
     public static final AdminMethod<Void, RepairReport> REPAIR_INDEX =
             new AdminMethod<>("index/repair", Void.class, RepairReport.class);
-    public static final AdminMethod<Void, AuditReport> VERIFY_GRAPH =
-            new AdminMethod<>("graph/verify", Void.class, AuditReport.class);
-    public static final AdminMethod<Void, AuditReport> REPAIR_GRAPH =
-            new AdminMethod<>("graph/repair", Void.class, AuditReport.class);
+    public static final AdminMethod<AuditRequest, AuditReport> VERIFY_GRAPH =
+            new AdminMethod<>("graph/verify", AuditRequest.class, AuditReport.class);
+    public static final AdminMethod<AuditRequest, AuditReport> REPAIR_GRAPH =
+            new AdminMethod<>("graph/repair", AuditRequest.class, AuditReport.class);
 
     /** Sent until it is done. */
     public static final AdminMethod<DropRequest, DropProgress> DROP_VERTEX =
@@ -84,6 +84,9 @@ public final class AdminProtocol {
 
     /** Names an index shard. */
     public record ShardRequest(int shard) {}
+
+    /** Its presence says that the client reads {@link AuditReport#replicas}. Release 0.2.0 sends no body, and ignores any. */
+    public record AuditRequest() {}
 
     /** The content of a schema file, and how to apply it. */
     public record ApplyRequest(SchemaSpec schema, ApplyOptions options) {}
