@@ -129,12 +129,15 @@ final class CsvFile implements AutoCloseable {
     @Nullable
     CsvRow readRow() {
         try {
+            boolean followsEmptyRow = false;
             while (rows.hasNext()) {
                 CsvRow row = rows.next();
-                boolean isHeader = row.isHeader() || header.isPlainHeader(row);
+                boolean isHeader = row.isHeader()
+                        || header.isPlainHeader(row, row.line() <= MAX_TITLE_LINE_COUNT + 1, followsEmptyRow);
+                followsEmptyRow = row.isEmpty();
                 if (isHeader && !header.isRepeatedIn(row)) {
                     throw new CommandException(
-                            "%s:%d: the row is a header that differs from the one in line %d, so the load stops here; give each header its own file. If the row is data, quote only the field that names a system column"
+                            "%s:%d: the row is a header that differs from the one in line %d, so the load stops here; give each header its own file, and delete a title line that names the id column. If the row is data, quote only the field that names a system column"
                                     .formatted(path, row.line(), titleLineCount + 1));
                 }
                 if (!isHeader && !row.isEmpty()) {

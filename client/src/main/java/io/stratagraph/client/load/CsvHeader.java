@@ -38,18 +38,15 @@ final class CsvHeader {
             List.of(ID, LABEL, FROM, TO, "~fromLabels", "~toLabels", ID_TYPE, FROM_TYPE, TO_TYPE, PROPERTIES);
 
     private static final String DEFAULT_EDGE_LABEL = "edge";
-    private static final Pattern COLUMN_NAME = Pattern.compile("[\\p{L}_ :()\\[\\]]+");
-    private static final Pattern NUMBER_OR_DATE = Pattern.compile(" *[-+]?\\d[-+\\d.,:/ TZ]*");
-    private static final int MAX_CODE_LENGTH = 2;
     private static final Pattern TOTALS_ROW_ID = Pattern.compile(
             "(?iu)(?:(?:grand |sub[- ]?)?totals?|total g[eé]n[eé]ral|totale|totaal|sum|summe|gesamt(?:summe|ergebnis)?) ?:?");
 
     /** Distinct long ids become equal in this form, which would merge their vertices. */
-    private static final Pattern ROUNDED_ID = Pattern.compile("(?i)-?\\d(?:[.,]\\d+E\\+?|E\\+)\\d{1,3}");
+    static final Pattern ROUNDED_ID = Pattern.compile("(?i)-?\\d(?:[.,]\\d+E\\+?|E\\+)\\d{1,3}");
 
     private final CsvRow header;
     private final CsvOptions options;
-    /** The ids of an export are exact, whatever they look like. */
+    /** An export of release 0.2.0 has a type beside an id that looks rounded only if that contains {@code E+}. */
     private final boolean isExport;
 
     private final boolean isEdgeFile;
@@ -132,30 +129,12 @@ final class CsvHeader {
         return (long) row.characterCount() + header.characterCount();
     }
 
-    /**
-     * Returns whether {@code row} has the plain name of the id column as a name. In another column it can be a value, such as the
-     * channel {@code email} or the country code {@code ID}, so the other fields decide.
-     */
-    boolean isPlainHeader(CsvRow row) {
+    /** Returns whether {@code row} is a header without a system column's name; see {@link PlainHeaderDetector}. */
+    boolean isPlainHeader(CsvRow row, boolean mayFollowTitle, boolean followsEmptyRow) {
         String idName = options.columnNames().namesBySystemColumn().get(ID);
-        int namePosition = idName == null ? -1 : row.findUnescapedField(idName);
-        if (idName == null || namePosition < 0) {
-            return false;
-        }
-        int idPosition = Objects.requireNonNull(systemPositions.get(ID));
-        Set<String> names = header.getNormalizedFields();
-        long sharedNameCount =
-                row.getNormalizedFields().stream().filter(names::contains).count();
-        boolean hasId = idPosition < row.fields().size()
-                && !COLUMN_NAME
-                        .matcher(Objects.requireNonNullElse(row.fields().get(idPosition), ""))
-                        .matches();
-        boolean hasNumber = row.fields().stream()
-                .anyMatch(
-                        field -> field != null && NUMBER_OR_DATE.matcher(field).matches());
-        return namePosition == idPosition
-                || 2 * sharedNameCount > names.size()
-                || (!hasId && (sharedNameCount > 1 || (idName.length() > MAX_CODE_LENGTH && !hasNumber)));
+        return idName != null
+                && new PlainHeaderDetector(header, idName, Objects.requireNonNull(systemPositions.get(ID)))
+                        .isHeader(row, mayFollowTitle, followsEmptyRow);
     }
 
     /** Describes each way in which the file may be read differently from what its author intended. */
@@ -284,11 +263,11 @@ final class CsvHeader {
         }
         String typeName = getSystemField(row, typeColumnName);
         if (typeName == null
-                && !isExport
-                && !row.isFullyQuoted()
+                && (!isExport || id.contains("E+"))
+                && (!row.isFullyQuoted() || header.isFullyQuoted())
                 && ROUNDED_ID.matcher(id).matches()) {
             throw invalidRequest(
-                    "the %s field \"%s\" looks like a number that a spreadsheet rounded; export the column as text, or quote every field of the row to keep this id"
+                    "the %s field \"%s\" looks like a number that a spreadsheet rounded; export the column as text, or quote every field of the row, but not of the header, to keep this id"
                             .formatted(columnName, id));
         }
         return IdType.parseName(typeName).parseId(columnName, id);

@@ -117,7 +117,7 @@ final class OutputLayout {
     private void setId(String column, String typeColumn, ElementId id) {
         String text = id.toString();
         setSystemField(column, text);
-        if (!id.isString() || text.contains("E+")) {
+        if (!id.isString() || CsvHeader.ROUNDED_ID.matcher(text).matches()) {
             setSystemField(typeColumn, IdType.of(id).getName());
         }
     }

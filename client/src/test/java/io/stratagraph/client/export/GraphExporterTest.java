@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -88,6 +89,20 @@ class GraphExporterTest {
         try (InputStream file = new GZIPInputStream(Files.newInputStream(directory.resolve("vertices-000.csv.gz")))) {
             assertThat(file).hasContent("~id,~label,note:String,bins:Int[]\na,account,=1+1,\nb,card,,4;5\n");
         }
+    }
+
+    @Test
+    void idsThatLookRoundedLoadFromARenamedFile(@TempDir Path directory) throws Exception {
+        List<VertexRecord> vertices = Stream.of("1.5e3", "1.5E3", "1e+10", "1,5E+10")
+                .map(id -> new VertexRecord(ElementId.of(id), "card", Map.of()))
+                .toList();
+        OutputDirectory output = startOutput(directory);
+        try (CsvOutput files = new CsvOutput(output, "renamed", false)) {
+            files.writeVertices(vertices);
+        }
+        output.deleteState();
+
+        assertThat(loadDirectory(directory).vertices()).containsExactlyInAnyOrderElementsOf(vertices);
     }
 
     private static OutputDirectory startOutput(Path directory) throws IOException {

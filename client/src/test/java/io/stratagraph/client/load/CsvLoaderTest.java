@@ -421,7 +421,14 @@ class CsvLoaderTest {
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
-            value = {"key | key,phone,name,city", "key | phone,KEY,zip,city", "id | id,a,b,c", "id | name,id,b,c"})
+            value = {
+                "key | key,phone,name,city",
+                "key | phone,KEY,zip,city",
+                "id | id,a,b,c",
+                "id | name,id,b,c",
+                "id | id:String,a,b,c",
+                "id | number,name,email,country"
+            })
     void stopsAtAPlainHeaderWithOtherColumns(String idName, String secondHeader) {
         useColumnNames(Map.of("~id", idName));
         String csv = "%s,name,email,country\na1,Ann,a@example.test,FR\n%s\na2,1,2,3\n".formatted(idName, secondHeader);
@@ -442,6 +449,27 @@ class CsvLoaderTest {
         useColumnNames(Map.of("~id", idName));
         assertThat(loadFiles((idName + ",name,country\n" + row).getBytes(UTF_8)).vertexRowCount())
                 .isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id,city,country", ",,\nID,city,country", ",,\nid,address1,country"})
+    void stopsAtTheHeaderBelowATitleThatNamesTheIdColumn(String header) {
+        useColumnNames(Map.of("~id", "id"));
+        String csv = "Accounts,,\nSorted by,id,ascending\n%s\n1001,Rome,IT\n1002,Rome,IT\n".formatted(header);
+        assertThatThrownBy(() -> loadFiles(csv.getBytes(UTF_8))).hasMessageContaining("title line");
+        assertThat(loadedRows).isEmpty();
+    }
+
+    @Test
+    void refusesARoundedIdIfTheHeaderIsQuotedToo() throws Exception {
+        String csv = "\"~id\",\"city\"\n\"4.11111E+15\",\"Rome\"\n";
+        assertThat(loadFiles(csv.getBytes(UTF_8)).badRows()).hasSize(1);
+    }
+
+    @Test
+    void refusesAnIdOfAnExportThatASpreadsheetRounded() throws Exception {
+        Files.writeString(directory.resolve("vertices-00000-000.csv"), "~id,~label\n4.11111E+15,card");
+        assertThat(loadFiles().badRows()).hasSize(1);
     }
 
     @Test
