@@ -7,9 +7,10 @@ queued with the guesses and could be refused.
 
 **Cause.** Accepted and wrong passwords shared one cache, which each reload cleared.
 
-**Fix.** Accepted passwords are kept until their user changes. A first login since the start still shares the queue: only
+**Fix.** Accepted passwords are kept until their user changes. One user name takes at most 8 of the queue's 64 entries, so guesses at it refuse no other user.
+Guesses at that name, or at eight names, can still refuse a first login since the start: only
 hashing tells it from a guess, and behind a load balancer all clients have one address.
 
 **Cost.** One entry per user.
 
-**Test.** `AuthenticatorTest.acceptsAKnownPasswordAtOnceAfterAReloadAndDuringGuessing`.
+**Test.** `AuthenticatorTest.acceptsAKnownPasswordAtOnceAfterAReloadAndDuringGuessing` and `acceptsAFirstLoginDuringGuessingAtAnotherName`.

@@ -10,7 +10,10 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +21,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +35,10 @@ import org.slf4j.LoggerFactory;
 public final class Authenticator implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Authenticator.class);
     private static final int MAX_QUEUED_VERIFICATIONS = 64;
+
+    /** Guesses at one name must leave room in the queue for the first logins of other users. */
+    private static final int MAX_QUEUED_PER_NAME = 8;
+
     private static final int MAX_CACHED_VERDICTS = 10_000;
     private static final long RELOAD_PERIOD_SECONDS = 2;
 
@@ -45,7 +51,10 @@ public final class Authenticator implements AutoCloseable {
 
     private final Path file;
     private final byte[] cacheSalt = new byte[32];
-    private final Semaphore queueSlots = new Semaphore(MAX_QUEUED_VERIFICATIONS);
+
+    /** The user name of each waiting verification, whether or not that user exists. Guarded by itself. */
+    private final List<String> queuedNames = new ArrayList<>();
+
     private final ExecutorService hasher = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("authenticator").daemon().factory());
 
@@ -91,13 +100,20 @@ public final class Authenticator implements AutoCloseable {
     }
 
     private CompletableFuture<Optional<Login>> startVerification(Users current, Credentials credentials) {
-        if (!queueSlots.tryAcquire()) {
-            throw StratagraphException.retryable(
-                    "more than " + MAX_QUEUED_VERIFICATIONS + " password verifications are waiting");
+        synchronized (queuedNames) {
+            if (queuedNames.size() >= MAX_QUEUED_VERIFICATIONS
+                    || Collections.frequency(queuedNames, credentials.userName()) >= MAX_QUEUED_PER_NAME) {
+                throw StratagraphException.retryable(
+                        "too many password verifications are waiting: at most %d may, and %d for one user name"
+                                .formatted(MAX_QUEUED_VERIFICATIONS, MAX_QUEUED_PER_NAME));
+            }
+            queuedNames.add(credentials.userName());
         }
         return CompletableFuture.supplyAsync(
                 () -> {
-                    queueSlots.release();
+                    synchronized (queuedNames) {
+                        queuedNames.remove(credentials.userName());
+                    }
                     User user = current.byName().get(credentials.userName());
                     PasswordHash hash = user == null ? PasswordHash.UNMATCHABLE : user.passwordHash();
                     return hash.matches(credentials.password())

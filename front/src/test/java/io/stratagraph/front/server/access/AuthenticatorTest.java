@@ -92,6 +92,19 @@ class AuthenticatorTest {
     }
 
     @Test
+    void acceptsAFirstLoginDuringGuessingAtAnotherName(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("users");
+        UserFile.write(file, List.of(new UserFile.User("ann", Role.WRITE, PasswordHash.create(ANN.password()))));
+        try (Authenticator authenticator = new Authenticator(file)) {
+            for (int guess = 0; guess < 1000; guess++) {
+                var _ = authenticator.authenticate(new Credentials("admin", "guess-" + guess));
+            }
+
+            assertThat(authenticator.authenticate(ANN).join()).isPresent();
+        }
+    }
+
+    @Test
     void acceptsAKnownPasswordAtOnceAfterAReloadAndDuringGuessing(@TempDir Path directory) throws IOException {
         Path file = directory.resolve("users");
         UserFile.User ann = new UserFile.User("ann", Role.WRITE, PasswordHash.create(ANN.password()));
