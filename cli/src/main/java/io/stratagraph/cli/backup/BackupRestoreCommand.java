@@ -82,10 +82,17 @@ final class BackupRestoreCommand implements Callable<Integer> {
                 BulkLoader loader = new BulkLoader(requests.createSender(servers), progressBar, 0, 1, false)) {
             new SnapshotImporter(directory, manifest, loader, requests).importElements();
         }
-        if (isResumed || requests.hasUncheckedVertices()) {
-            checkElementCounts(new FrontServers(servers), manifest);
-        }
+        long omittedEdgeCount = requests.getOmittedEdgeCount();
+        checkElementCounts(new FrontServers(servers), manifest.vertexCount(), manifest.edgeCount() - omittedEdgeCount);
         client.callWithRetries(RestoreBatch.END_OPERATION, digest.getBytes(StandardCharsets.UTF_8));
+        if (omittedEdgeCount > 0) {
+            throw new CommandException(
+                    "The backup is of a damaged graph: omittedEdgeCount=%d of its edgeCount=%d lack a vertex. The restore has ended with all other elements. Among the omitted: %s"
+                            .formatted(
+                                    omittedEdgeCount,
+                                    manifest.edgeCount(),
+                                    String.join("; ", requests.describeOmittedEdges())));
+        }
         BackupSummary.print(output, "Restored", directory, manifest, startNanos);
         return 0;
     }
@@ -108,7 +115,7 @@ final class BackupRestoreCommand implements Callable<Integer> {
     }
 
     /** Each element of the backup has been added or compared, so equal counts mean that the cluster has no other. */
-    private void checkElementCounts(FrontServers servers, BackupManifest expected)
+    private void checkElementCounts(FrontServers servers, long expectedVertexCount, long expectedEdgeCount)
             throws IOException, InterruptedException {
         long vertexCount;
         long edgeCount;
@@ -117,10 +124,10 @@ final class BackupRestoreCommand implements Callable<Integer> {
             vertexCount = snapshot.countRecords("Counting vertices", new BackupMethods.Vertices(List.of(), List.of()));
             edgeCount = snapshot.countRecords("Counting edges", new BackupMethods.EdgeEndpoints(List.of()));
         }
-        if (vertexCount != expected.vertexCount() || edgeCount != expected.edgeCount()) {
+        if (vertexCount != expectedVertexCount || edgeCount != expectedEdgeCount) {
             throw new CommandException(
                     "The cluster has vertexCount=%d and edgeCount=%d, but the backup has %d and %d, so clients have written since the restore began; drop what they added and resume, or restore into an empty cluster"
-                            .formatted(vertexCount, edgeCount, expected.vertexCount(), expected.edgeCount()));
+                            .formatted(vertexCount, edgeCount, expectedVertexCount, expectedEdgeCount));
         }
     }
 }

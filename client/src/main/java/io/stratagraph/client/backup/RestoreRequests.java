@@ -4,6 +4,7 @@ import io.stratagraph.client.AdminClient;
 import io.stratagraph.client.load.BatchSender;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.protocol.backup.RestoreBatch;
 import io.stratagraph.protocol.load.LoadBatch;
 import io.stratagraph.protocol.load.LoadResult;
@@ -11,15 +12,22 @@ import io.stratagraph.protocol.load.LoadRow;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
-/** Turns the batches of one restore into requests, and collects the vertices that violate a constraint. Thread-safe. */
+/** Turns the batches of one restore into requests, and collects the vertices that violate a constraint and the edges that lack a vertex. Thread-safe. */
 public final class RestoreRequests {
     record Violation(LoadRow.WholeVertexRow row, String cause) {}
 
+    /** How every release begins its refusal of an edge whose vertex does not exist. */
+    private static final String MISSING_VERTEX_PREFIX = "No vertex has id=";
+
+    private static final int MAX_LISTED_EDGE_COUNT = 10;
+
     private final String digest;
-    private final boolean supportsUniqueChecks;
     private final Queue<Violation> violations = new ConcurrentLinkedQueue<>();
+    private final AtomicLong omittedEdgeCount = new AtomicLong();
+    private final Queue<String> omittedEdgeDescriptions = new ConcurrentLinkedQueue<>();
 
     /** Also set by an unknown outcome, since a client may change the batch's edges before it is sent again. */
     private volatile boolean isResumed;
@@ -30,7 +38,6 @@ public final class RestoreRequests {
     public RestoreRequests(String digest, boolean isResumed, boolean supportsUniqueChecks) {
         this.digest = digest;
         this.isResumed = isResumed;
-        this.supportsUniqueChecks = supportsUniqueChecks;
         this.checksUniqueValues = supportsUniqueChecks;
     }
 
@@ -38,9 +45,14 @@ public final class RestoreRequests {
         return new BatchSender(servers.stream().map(this::createCaller).toList());
     }
 
-    /** Returns whether the finished import added a vertex without checking the owners of its unique values. */
-    public boolean hasUncheckedVertices() {
-        return !supportsUniqueChecks || !violations.isEmpty();
+    /** Returns how many edges were not added, because the cluster lacks one of their vertices. */
+    public long getOmittedEdgeCount() {
+        return omittedEdgeCount.get();
+    }
+
+    /** Describes the first few omitted edges. */
+    public List<String> describeOmittedEdges() {
+        return List.copyOf(omittedEdgeDescriptions);
     }
 
     /** Returns the vertices that were not added. Later batches may give a unique value further owners. */
@@ -65,6 +77,13 @@ public final class RestoreRequests {
                         && batch.rows().size() == 1
                         && batch.rows().getFirst() instanceof LoadRow.WholeVertexRow row) {
                     violations.add(new Violation(row, exception.getDetail()));
+                    return LoadResult.EMPTY;
+                } else if (exception.getDetail().startsWith(MISSING_VERTEX_PREFIX)
+                        && batch.rows().size() == 1
+                        && batch.rows().getFirst() instanceof LoadRow.EdgeRow(EdgeRecord edge)) {
+                    if (omittedEdgeCount.incrementAndGet() <= MAX_LISTED_EDGE_COUNT) {
+                        omittedEdgeDescriptions.add("edge=%s: %s".formatted(edge.key(), exception.getDetail()));
+                    }
                     return LoadResult.EMPTY;
                 }
                 throw exception;

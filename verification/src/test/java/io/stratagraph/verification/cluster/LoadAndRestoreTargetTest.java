@@ -15,6 +15,8 @@ import io.stratagraph.verification.cluster.TestCluster.CommandResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
@@ -198,6 +200,71 @@ class LoadAndRestoreTargetTest {
         assertResumeIsRefused(backup, "vertexCount=3");
         target.runSuccessfully("query", "g.V('c').drop()");
         assertResumeIsExact();
+    }
+
+    @Test
+    void restoreOmitsOnlyTheEdgesWhoseVertexTheBackupLacks(@TempDir Path output) throws Exception {
+        Path intact = output.resolve("intact");
+        Path damaged = output.resolve("damaged");
+        target.runSuccessfully("backup", "restore", "--allow-drop", backup);
+        target.runSuccessfully("query", "g.addV().property(id, 'lost').as('l').V('a', 'b').addE('knows').to('l')");
+        target.runSuccessfully("backup", "create", intact.toString());
+        target.runSuccessfully("query", "g.V('lost').drop()");
+        target.runSuccessfully("backup", "create", damaged.toString());
+        replaceEdges(damaged, intact, 7);
+        target.runSuccessfully("query", "g.V().drop()");
+
+        CommandResult result = target.runCommand("backup", "restore", damaged.toString());
+
+        assertThat(result.exitStatus()).isOne();
+        assertThat(result.errorOutput()).contains("omittedEdgeCount=2 of its edgeCount=7", "No vertex has id=lost");
+        assertThat(target.runSuccessfully("query", EDGE_QUERY)).isEqualTo(source.runSuccessfully("query", EDGE_QUERY));
+        assertThat(new AdminClient(target.getEndpoint(0)).call(RestoreBatch.STATUS_OPERATION, new byte[0]))
+                .isEmpty();
+    }
+
+    /** Gives the backup in {@code destination} the {@code edgeCount} edges of that in {@code origin}, with valid checksums. */
+    private static void replaceEdges(Path destination, Path origin, int edgeCount) throws Exception {
+        Path manifest = destination.resolve("manifest.json");
+        Files.writeString(
+                manifest,
+                Files.readString(manifest).replaceFirst("\"edge_count\" : \\d+", "\"edge_count\" : " + edgeCount));
+        Path checksums = destination.resolve("SHA256SUMS");
+        StringBuilder lines = new StringBuilder();
+        for (String line : Files.readAllLines(checksums)) {
+            String name = line.substring(line.lastIndexOf(' ') + 1);
+            byte[] content = Files.readAllBytes((name.startsWith("edges-") ? origin : destination).resolve(name));
+            Files.write(destination.resolve(name), content);
+            lines.append("%s  %s\n"
+                    .formatted(
+                            HexFormat.of()
+                                    .formatHex(
+                                            MessageDigest.getInstance("SHA-256").digest(content)),
+                            name));
+        }
+        Files.writeString(checksums, lines);
+    }
+
+    @Test
+    void uninterruptedRestoreFailsIfAClientHasAddedAVertex() throws IOException {
+        CommandResult result = AdminProxy.runCommand(
+                target.getEndpoint(0),
+                "",
+                (path, body) -> {
+                    if (path.endsWith(RestoreBatch.BEGIN_OPERATION)) {
+                        target.runSuccessfully("query", "g.mergeV([(T.id): 'client'])");
+                    }
+                    return body;
+                },
+                "backup",
+                "restore",
+                "--allow-drop",
+                backup);
+
+        assertThat(result.exitStatus()).isOne();
+        assertThat(result.errorOutput()).contains("The cluster has vertexCount=3");
+        target.runSuccessfully("query", "g.V('client').drop()");
+        target.runSuccessfully("backup", "restore", "--resume", backup);
     }
 
     @Test
