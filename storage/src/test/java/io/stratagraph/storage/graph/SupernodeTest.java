@@ -29,8 +29,8 @@ import org.junit.jupiter.api.TestInstance;
 class SupernodeTest {
     private static final int DEGREE = 1_000_000;
     private static final ElementId HUB = ElementId.of("hub");
-    /** Loading the cached head and list, each of which steps over a few entries before it seeks. */
-    private static final int MAX_ACCESSES = AdjacencyHead.Limits.LIST.entryCount() + 64;
+    /** The 256 cached entries of a list, and the entries that loading it and the head steps over before a seek. */
+    private static final int MAX_ACCESSES = 256 + 32;
 
     private final StoreFixture fixture = new StoreFixture(1, 16 << 20);
     private long timestamp = 1;

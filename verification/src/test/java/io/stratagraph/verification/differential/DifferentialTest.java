@@ -73,6 +73,7 @@ class DifferentialTest {
     private final GraphTraversalSource reference = Oracle.createSource();
     private final List<String> differences = Collections.synchronizedList(new ArrayList<>());
     private long nextQuerySeed;
+    private boolean hasExactValues;
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws Exception {
@@ -102,6 +103,18 @@ class DifferentialTest {
     @ParameterizedTest
     @MethodSource("getSeeds")
     void matchesTinkerGraph(long seed) {
+        compareRandomQueries(seed);
+    }
+
+    /** Also compares the offset, sign of zero and scale of every result, whether it is stored or computed. */
+    @ParameterizedTest
+    @MethodSource("getSeeds")
+    void matchesTinkerGraphInExactRepresentations(long seed) {
+        hasExactValues = true;
+        compareRandomQueries(seed);
+    }
+
+    private void compareRandomQueries(long seed) {
         executor.V().drop().iterate();
         nextQuerySeed = seed * 1_000_000;
         for (int index = 0; index < INITIAL_WRITE_COUNT; index++) {
@@ -199,7 +212,7 @@ class DifferentialTest {
         }
     }
 
-    /** The other tests give the oracle canonical values, so they would miss a lost offset, sign of zero or scale. */
+    /** Stores several representations of one value, which random queries cannot compare exactly. */
     @ParameterizedTest
     @MethodSource("getSeeds")
     void returnsValuesInTheirWrittenRepresentation(long seed) {
@@ -305,11 +318,14 @@ class DifferentialTest {
 
     private TestCase runOnOracle(QueryGenerator generator) {
         return new TestCase(
-                nextQuerySeed, generator, runQuery(generator.apply(new RandomData(nextQuerySeed, true), reference)));
+                nextQuerySeed,
+                generator,
+                runQuery(generator.apply(new RandomData(nextQuerySeed, true, hasExactValues), reference)));
     }
 
     private void compareQuery(TestCase test, GraphTraversalSource source) {
-        GraphTraversal<?, ?> traversal = test.generator.apply(new RandomData(test.querySeed, false), source);
+        GraphTraversal<?, ?> traversal =
+                test.generator.apply(new RandomData(test.querySeed, false, hasExactValues), source);
         String query = traversal.asAdmin().getBytecode().toString();
         boolean isInTransaction = !List.of(executor, fallback).contains(source);
         Outcome actual = runQuery(traversal);
@@ -320,7 +336,7 @@ class DifferentialTest {
         }
     }
 
-    private static Outcome runQuery(GraphTraversal<?, ?> traversal) {
+    private Outcome runQuery(GraphTraversal<?, ?> traversal) {
         String query = traversal.asAdmin().getBytecode().toString();
         boolean choosesAmongEqualValues = query.contains("order(") || query.contains("min(") || query.contains("max(");
         List<?> results;
@@ -329,6 +345,6 @@ class DifferentialTest {
         } catch (RuntimeException e) {
             return new Outcome(List.of(FAILED), e.toString());
         }
-        return new Outcome(new CanonicalForm(!choosesAmongEqualValues, false).formatResults(results), "none");
+        return new Outcome(new CanonicalForm(!choosesAmongEqualValues, hasExactValues).formatResults(results), "none");
     }
 }

@@ -47,8 +47,16 @@ final class RandomData {
 
     private final boolean isForOracle;
 
-    /** Instances with one {@code seed} make the same choices. */
+    /** Whether equal dates and zeros always have the same representation, which the oracle then gets too. */
+    private final boolean hasExactValues;
+
     RandomData(long seed, boolean isForOracle) {
+        this(seed, isForOracle, false);
+    }
+
+    /** Instances with one {@code seed} make the same choices. */
+    RandomData(long seed, boolean isForOracle, boolean hasExactValues) {
+        this.hasExactValues = hasExactValues;
         this.isForOracle = isForOracle;
         this.random = new Random(seed);
         // The first output of java.util.Random is nearly equal for consecutive seeds.
@@ -119,7 +127,7 @@ final class RandomData {
      */
     Object nextValue(String key) {
         Object value = nextRepresentation(key);
-        return isForOracle ? CanonicalValues.canonicalize(value) : value;
+        return isForOracle && !hasExactValues ? CanonicalValues.canonicalize(value) : value;
     }
 
     private Object nextRepresentation(String key) {
@@ -129,7 +137,7 @@ final class RandomData {
             case "name" -> pickOne("", "a", "ab", "abc", "b", "B", "\u00e9", "\uffee", "\ud83d\ude00", "a\0");
             case "tag" -> "tag" + index % 4;
             case "age", "time", "amount" -> nextChance(50) ? (Object) (index - 2) : (Object) (index - 2L);
-            case "score" -> (index - 3) / pickOne(2.0, -2.0);
+            case "score" -> (index - 3) / (hasExactValues ? 2.0 : pickOne(2.0, -2.0));
             case "flagged" -> index % 2 == 0;
             case "seen" -> nextDate(index);
             case "ip" -> pickOne("192.0.2." + index * 30, "2001:db8::" + index);
@@ -140,6 +148,9 @@ final class RandomData {
 
     private Object nextDate(int dayIndex) {
         Instant instant = Instant.parse("2026-01-01T00:00:00Z").plus(Duration.ofDays(dayIndex));
+        if (hasExactValues) {
+            return instant.atOffset(ZoneOffset.ofHours(dayIndex - 2));
+        }
         return nextChance(35) ? Date.from(instant) : instant.atOffset(ZoneOffset.ofHours(pickOne(0, 0, 2, -5)));
     }
 
@@ -216,7 +227,7 @@ final class RandomData {
                 number / 2.0,
                 BigInteger.valueOf(number),
                 BigDecimal.valueOf(number * 5L, 1),
-                pickOne(Double.NaN, Double.POSITIVE_INFINITY, -0.0),
+                pickOne(Double.NaN, Double.POSITIVE_INFINITY, hasExactValues ? 0.0 : -0.0),
                 Long.MAX_VALUE - number,
                 String.valueOf(number),
                 (char) ('0' + number),

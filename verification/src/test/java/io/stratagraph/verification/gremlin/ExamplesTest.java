@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Timeout(180)
 @Tag("cluster")
 class ExamplesTest {
-    private static final int PAYMENT_COUNT = 1_000;
+    private static final int PAYMENT_COUNT = 1_500;
     private static final int FRONT_COUNT = 2;
 
     private static TestCluster cluster;
