@@ -26,8 +26,8 @@ Three checks that were added after 0.2.0 were changed again. All were only read.
 
 | Commit | Test | Verdict |
 | --- | --- | --- |
-| 0bb07c71 | `query-results.txt` | **Weaker.** The `EUR` and `USD` row compares properties instead of their ids. The ids collide again, as the [cost of keeping those of 0.2.0](bug-recheck-queries-4-upgrade-changes-property-ids.md) |
-| 2ce6e6b2 | `query-results.txt` | Two rows were removed and one changed, which the commit message omits. A row with `out('paid')` and `fillsTheLimitOfAnIndexSearchWhoseHitsAWriteDisqualifies` cover the same query shapes |
+| 0bb07c71 | `query-results.txt` | **Weaker, and a known issue.** The ids of `EUR` and `USD` [must collide](bug-queries-3-vertex-property-ids-collide.md) to stay those of 0.2.0. The old assertion runs in `KnownQueryIssuesTest`, expected to fail, and `refusesAnIdThatNamesPropertiesOfTwoVertices` covers `hasId()` |
+| 2ce6e6b2 | `query-results.txt` | Restored: all three original rows are back beside their replacements, and pass |
 | 6ea2c27a | `FrontMemoryTest` | **Weaker under concurrency.** All 20 concurrent wide unions may time out; a single one must complete |
 
 ## Checks that were loosened before 0.2.0
@@ -50,9 +50,9 @@ Three checks that were added after 0.2.0 were changed again. All were only read.
 | 8c959e30 | `ReadGenerator`, `FlowGenerator` | Replaced by `OperandGenerator.followSimplePaths`: two labels and no loop bound, though among 10 vertices | Read |
 | 7f84446a | `ReadRoutingTest` | Restored: 3 s for 60 ms. The case of 420 ms always had 5 s | Ran |
 | eab7cffa | `CongestedPartitionTest` | **Still weakened, and it hides a collapse.** With the old workload, 61 of 3,000 commits succeed where 1,000 must; 1,519 are refused as overloaded, 889 as unavailable, and 531 end unknown. Recoveries still start 12 s after the load ends. The cause was not investigated | Ran the old test |
-| 4ccbd1ac | `SupernodeTest` | **Still weakened,** in cost only. A cold read takes 281 to 288 store accesses against the old 148, because it caches 256 entries instead of 128 | Ran the old bound |
-| 02278513 | `CanonicalForm` | Replaced for stored values by `returnsValuesInTheirWrittenRepresentation`. **Still weakened** for values that random queries compute | Read |
+| 4ccbd1ac | `SupernodeTest` | Tightened from 320 to a literal 288 store accesses, the measured maximum. **Still above the old 148,** by design: a cold read caches 256 entries instead of 128, and halving that is speed work | Ran both bounds |
+| 02278513 | `CanonicalForm` | Restored: `matchesTinkerGraphInExactRepresentations` runs all random queries with exact offsets, zeros and scales. It stores no negative zero, which TinkerGraph tells from zero; `returnsValuesInTheirWrittenRepresentation` does | Ran |
 | 02278513, e88d60b1 | `g_V_shortestpath`, `ScriptGrammarTest` | No weakening: intended deviations. TinkerGraph also returns 30 paths without `PathRetractionStrategy` | Read |
 | 85673b90 | `GherkinTest` | No weakening: the lower count is for the added GraphSON run, and GraphBinary excludes no further tag | Read |
-| 160200e1 | `ExamplesTest` | **Still weakened** in size only: 1,000 payments instead of 1,500 | Read |
+| 160200e1 | `ExamplesTest` | Restored: 1,500 payments | Ran |
 | a45d1392, 54f67b36, 3bc258ed | `RandomFaultsTest`, `LossyAccounts`, `DataLossConsentTest` | Restored before 0.2.0 by 53eef0c5, 6d308eae and 97100632, according to an earlier review | Not checked again |

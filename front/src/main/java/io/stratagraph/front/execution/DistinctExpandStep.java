@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,11 +31,14 @@ final class DistinctExpandStep implements WindowOperator.Step {
         UNKNOWN
     }
 
-    /** The items of one list that no row with its key has passed. */
+    /** An item that has passed, and that later rows test only to find an error. */
+    private record UnsafeItem(Object item) {}
+
+    /** The items of one list that no row with its key has passed, and the {@link UnsafeItem}s. */
     private static final class Remainder {
         List<Object> items = List.of();
 
-        /** One item that has passed. Later rows test it too, so that an error that is due to a row does not go unnoticed. */
+        /** One {@linkplain PairCondition#isSafeItem safe} item that has passed. Later rows test it in place of all such items. */
         @Nullable
         Object passedItem;
 
@@ -50,6 +54,8 @@ final class DistinctExpandStep implements WindowOperator.Step {
     /** By index of the condition; null for a step label. */
     private final @Nullable Expression[] filters;
 
+    private final @Nullable PairCondition[] pairConditions;
+
     private final Map<RowKey, Remainder> remainders = new HashMap<>();
     private long retainedBytes;
     private boolean hasUnknownVerdict;
@@ -59,9 +65,11 @@ final class DistinctExpandStep implements WindowOperator.Step {
         this.node = node;
         this.conditions = node.conditions().toArray(new PlanNode[0]);
         this.filters = new Expression[conditions.length];
+        this.pairConditions = new PairCondition[conditions.length];
         boolean isCompiled = true;
         for (int index = 0; index < conditions.length; index++) {
             filters[index] = ScalarPlans.tryCompile(scope, List.of(conditions[index]));
+            pairConditions[index] = filters[index] == null ? null : new PairCondition(scope, conditions[index]);
             isCompiled &= filters[index] != null || conditions[index] instanceof Label;
         }
         this.mayEvaluate = isCompiled;
@@ -119,6 +127,20 @@ final class DistinctExpandStep implements WindowOperator.Step {
             return Verdict.UNKNOWN;
         }
         return Verdict.PASSES;
+    }
+
+    /** Returns whether {@code test} holds for each condition and the path that it sees. */
+    private boolean testSafety(
+            Object item, @Nullable PathNode itemPath, BiPredicate<PairCondition, @Nullable PathNode> test) {
+        PathNode path = itemPath;
+        for (int index = 0; index < conditions.length; index++) {
+            if (conditions[index] instanceof Label label) {
+                path = Objects.requireNonNull(path).addLabels(item, label.labels());
+            } else if (!test.test(Objects.requireNonNull(pairConditions[index]), path)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private final class Expansion implements Operator {
@@ -193,12 +215,29 @@ final class DistinctExpandStep implements WindowOperator.Step {
                 finishRow();
             } else if (readingRows.get(row)) {
                 return advanceList(demand, remainder, output);
+            } else if (remainder.isComplete && testedCount == 0 && !isSafeRow(remainder)) {
+                // An incomplete remainder makes the row test its whole list.
+                rowRemainders[row] = new Remainder();
             } else if (remainder.isComplete) {
                 advanceRemainder(remainder, output);
             } else {
                 rereadIncompleteLists();
             }
             return true;
+        }
+
+        private boolean isSafeRow(Remainder remainder) {
+            Object item = remainder.passedItem;
+            return item == null
+                    || testSafety(
+                            item,
+                            extendPath(item),
+                            (condition, path) -> condition.isSafeRow(item, path, window.getSack(row)));
+        }
+
+        private boolean isSafeItem(Object item) {
+            return testSafety(
+                    item, extendPath(item), (condition, path) -> condition.isSafeItem(item, path, window.getSack(row)));
         }
 
         /** Makes each further row without a complete remainder read its own list, in one batch. */
@@ -227,10 +266,12 @@ final class DistinctExpandStep implements WindowOperator.Step {
                 if (items.getInvocation(itemIndex) != row) {
                     continue;
                 }
-                if (emitItem(item, output) == Verdict.PASSES) {
+                if (emitItem(item, output) != Verdict.PASSES) {
+                    retainItem(remainder, item, false);
+                } else if (isSafeItem(item)) {
                     remainder.passedItem = item;
                 } else {
-                    retainItem(remainder, item);
+                    retainItem(remainder, item, true);
                 }
             }
             if (itemIndex < items.size() ? items.getInvocation(itemIndex) > row : lists == null) {
@@ -240,11 +281,11 @@ final class DistinctExpandStep implements WindowOperator.Step {
             return true;
         }
 
-        private void retainItem(Remainder remainder, Object item) {
+        private void retainItem(Remainder remainder, Object item, boolean hasPassed) {
             hasDroppedItem |= retainedBytes > MAX_RETAINED_BYTES;
             if (!hasDroppedItem && !remainder.isComplete) {
                 remainder.items = remainder.items.isEmpty() ? new ArrayList<>() : remainder.items;
-                remainder.items.add(item);
+                remainder.items.add(hasPassed ? new UnsafeItem(item) : item);
                 changeMemory(Values.estimateBytes(item));
             }
         }
@@ -254,23 +295,34 @@ final class DistinctExpandStep implements WindowOperator.Step {
             int end = Math.min(remaining.size(), testedCount + TraverserBatch.MAX_SIZE - output.size());
             for (; testedCount < end; testedCount++) {
                 Object item = remaining.get(testedCount);
-                if (emitItem(item, output) == Verdict.PASSES) {
+                if (item instanceof UnsafeItem unsafe) {
+                    retestItem(unsafe.item(), output);
+                    remaining.set(keptCount++, item);
+                } else if (emitItem(item, output) != Verdict.PASSES) {
+                    remaining.set(keptCount++, item);
+                } else if (isSafeItem(item)) {
                     changeMemory(-Values.estimateBytes(item));
                     remainder.passedItem = item;
                 } else {
-                    remaining.set(keptCount++, item);
+                    remaining.set(keptCount++, new UnsafeItem(item));
                 }
             }
             if (testedCount == remaining.size()) {
-                Object passedItem = remainder.passedItem;
-                if (passedItem != null
-                        && testItem(passedItem, extendPath(passedItem), window.getSack(row)) == Verdict.UNKNOWN) {
-                    emitItem(passedItem, output);
+                if (remainder.passedItem != null) {
+                    retestItem(remainder.passedItem, output);
                 }
                 if (keptCount < testedCount) {
                     remaining.subList(keptCount, testedCount).clear();
                 }
                 finishRow();
+            }
+        }
+
+        /** Emits {@code item}, which has passed before, only if the steps after this one may fail for it. */
+        private void retestItem(Object item, TraverserBatch output) {
+            scope.context.recordWork(1);
+            if (testItem(item, extendPath(item), window.getSack(row)) == Verdict.UNKNOWN) {
+                emitItem(item, output);
             }
         }
 

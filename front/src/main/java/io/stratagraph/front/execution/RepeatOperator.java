@@ -110,7 +110,7 @@ final class RepeatOperator implements Operator {
         }
         return new WindowOperator(
                 testScope,
-                input,
+                testScope.isInterleaved ? new UnbatchOperator(testScope, List.of(), input) : input,
                 window -> Operator.emitOnce(new BatchTask() {
                     private final OperandColumn column = new OperandColumn(testScope, condition, window);
                     private boolean hasDiverted;

@@ -55,7 +55,9 @@ public final class VertexPropertyIds {
 
             return Slots.hash(computeHashBase(vertex, key) + index) >>> (Long.SIZE - ID_BITS);
         }
-        if (storedId instanceof Long id && id >= 1L << ID_BITS && isWideDerivedId(id, computeHashBase(vertex, key))) {
+        if (storedId instanceof Long id
+                && id >= 1L << ID_BITS
+                && isDerivedId(id, WIDE_ID_BITS, computeHashBase(vertex, key))) {
             return id >>> (WIDE_ID_BITS - ID_BITS);
         }
         return storedId;
@@ -66,9 +68,18 @@ public final class VertexPropertyIds {
         return vertex.getHash() + Slots.hash(keyBytes, 0, keyBytes.length);
     }
 
-    /** Tries both values of the hash's lowest bit, which {@code id} lacks. */
-    private static boolean isWideDerivedId(long id, long hashBase) {
-        return LongStream.of(id << 1, id << 1 | 1)
+    /** Returns whether {@code value} has a derived id, also one that was stored when its index changed. */
+    public static boolean hasDerivedId(ElementId vertex, String key, PropertyValue value) {
+        return value.id() == null
+                || (getId(vertex, key, 0, value) instanceof Long id
+                        && isDerivedId(id, ID_BITS, computeHashBase(vertex, key)));
+    }
+
+    /** Tries all values of the hash's lowest bits, which an {@code id} of {@code bitCount} bits lacks. */
+    private static boolean isDerivedId(long id, int bitCount, long hashBase) {
+        int missingBitCount = Long.SIZE - bitCount;
+        return LongStream.range(0, 1L << missingBitCount)
+                .map(lowBits -> id << missingBitCount | lowBits)
                 .map(hash -> Slots.invertHash(hash) - hashBase)
                 .anyMatch(index -> index >= 0 && index < INDEX_LIMIT);
     }

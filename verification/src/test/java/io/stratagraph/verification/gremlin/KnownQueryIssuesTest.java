@@ -67,20 +67,4 @@ class KnownQueryIssuesTest {
                 .hasSize(2)
                 .doesNotHaveDuplicates();
     }
-
-    /** The last of three payments to the hub has the amount of its second outgoing one. */
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void failsOnBothPathsForAnErrorOfOnePairBeforeDedup() throws Exception {
-        http.query("""
-                g.addV().property(id, 'buyer').addV().property(id, 'hub').addV().property(id, 'seller').iterate();
-                g.inject(1, 2, 20).as('n').V('buyer').addE('paid').to(V('hub')).property(id, select('n')).property('amount', select('n')).iterate();
-                g.inject(10, 20, 30).as('n').V('hub').addE('paid').to(V('seller')).property(id, select('n').asString()).property('amount', select('n'))""");
-        String steps =
-                ".V('buyer').outE('paid').as('previous').repeat(inV().outE().where(math('1 / (_ - previous)').by('amount').is(neq(0))).as('previous')).emit().dedup().count()";
-
-        assertThat(http.postScript("g" + steps).statusCode())
-                .isEqualTo(
-                        http.postScript("g.withSideEffect('unused', 0)" + steps).statusCode());
-    }
 }

@@ -189,6 +189,86 @@ class QuerySemanticsTest {
         }
     }
 
+    /** Every edge of the hub has passed before the pair with the error is reached. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            where(math('1 / (_ - previous)').by('amount').is(neq(0)))                                            | by zero
+            where(math('1 % abs(previous - _)').by('amount').is(gte(0)))                                         | by zero
+            where(math('1 / _').by(math('_ - previous').by('amount')).is(neq(0)))                                | by zero
+            where(project('a','b').by('amount').by(select('previous').by('amount')).math('1/(a-b)').is(neq(0)))  | by zero
+            or(where(neq('previous')).by('amount'), math('1 / (_ - 20)').by('amount'))                           | by zero
+            or(where(neq('previous')).by('amount'), math('1 / (previous - 20)').by('amount'))                    | by zero
+            where(neq('previous').or(within('previous'))).by('amount')                                           | INVALID_REQUEST
+            """)
+    void failsForAnErrorOfOnePairBeforeDedup(String condition, String expectedMessage) {
+        runScript(client, """
+                g.V().drop().iterate();
+                g.addV().property(id,'buyer').addV().property(id,'hub').addV().property(id,'seller').iterate();
+                g.inject(1,2,20,40).as('n').V('buyer').addE('paid').to(V('hub')).property(id,select('n')).property('amount',select('n')).iterate();
+                g.inject(10,20,30).as('n').V('hub').addE('paid').to(V('seller')).property(id,select('n').asString()).property('amount',select('n'))""");
+        String steps =
+                ".V('buyer').outE('paid').as('previous').repeat(inV().outE().%s.as('previous')).emit().dedup().count()"
+                        .formatted(condition);
+
+        assertThat(runScript(client, "g" + steps + ".explain()")).contains("ExpandDistinct");
+        for (String source : SOURCES) {
+            assertThatThrownBy(() -> runScript(client, source + steps))
+                    .as(source)
+                    .hasMessageContaining(expectedMessage);
+        }
+        runScript(client, "g.V('buyer').outE().has('amount',20).drop()");
+        for (String source : SOURCES) {
+            assertThat(runScript(client, source + steps)).as(source).isEqualTo("[3]");
+        }
+    }
+
+    /** The loop has 3^36 paths. Only the three that end at a4 in the first iteration reach the write. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "repeat(out().where(loops().is(lt(36)))).until(hasId('a4'))",
+                "until(hasId('a4')).repeat(out().where(loops().is(lt(36))))",
+                "repeat(out()).emit(hasId('a4')).times(36).hasId('a4')",
+                "union(repeat(out()).emit().times(36).hasId('a4')).limit(5)",
+                "repeat(out().aggregate('seen')).emit().times(36).hasId('a4')"
+            })
+    void mergesThePathsOfALoopThatReachNoWrite(String loop) {
+        runScript(client, CREATE_GRAPH);
+        runScript(client, """
+                g.addV().property(id,'start').addV().property(id,'cycle').iterate();
+                g.inject(1,2,3).V('start').addE('e').to(V('a4')).outV().addE('e').to(V('cycle')).inV().addE('e').to(V('cycle'))""");
+
+        assertThat(runScript(client, SOURCES.get(1) + ".V('start')." + loop + ".property(list,'visit',1).count()"))
+                .isEqualTo("[3]");
+        assertThat(runScript(client, "g.V().values('visit')")).isEqualTo("[1, 1, 1]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesAnIdThatNamesPropertiesOfTwoVertices(boolean haveValuesMoved, @TempDir Path directory)
+            throws Exception {
+        runScript(client, CREATE_GRAPH);
+        String prefix = haveValuesMoved ? "0;" : "";
+        Path file = Files.writeString(
+                directory.resolve("vertices.csv"),
+                "~id,~label,USD:Int[],EUR:Int[]\nEUR,currency,%s1,\nUSD,currency,,%s2\n".formatted(prefix, prefix));
+        cluster.runSuccessfully("load", file.toString());
+        runScript(client, "g.V('EUR','USD').properties().hasValue(0).drop()");
+        Map<String, Object> bindings = Map.of(
+                "saved", client.submit("g.V('USD').properties().id()").one().getObject());
+
+        for (String operand : List.of("saved", "neq(saved)", "within([saved,1])", "not(eq(saved)).and(gt(0))")) {
+            assertThatThrownBy(
+                            () -> runScript(client, "g.V().properties().hasId(%s).drop()".formatted(operand), bindings))
+                    .hasMessageContaining("is ambiguous");
+        }
+        runScript(client, "g.V('USD').properties().hasId(saved).drop()", bindings);
+
+        assertThat(runScript(client, "g.V('EUR','USD').values()")).isEqualTo("[1]");
+        assertThat(runScript(client, "g.V().properties().hasId(saved).value()", bindings))
+                .isEqualTo("[1]");
+    }
+
     @Test
     void fillsTheLimitOfAnIndexSearchWhoseHitsAWriteDisqualifies() {
         for (String source : SOURCES) {

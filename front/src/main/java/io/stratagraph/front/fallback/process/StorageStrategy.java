@@ -76,11 +76,12 @@ public final class StorageStrategy extends AbstractTraversalStrategy<TraversalSt
         TraversalHelper.applyTraversalRecursively(GroupRewriter::rewriteGroups, root);
         TraversalHelper.applyTraversalRecursively(InputLimitStep::insertInto, root);
         TraversalHelper.applyTraversalRecursively(ReservoirStep::insertInto, root);
-        UnbulkStep.insertInto(root, graph.getBudget(), false);
+        UnbulkPlanner.insertInto(root, graph.getBudget());
         TraversalHelper.applyTraversalRecursively(
                 traversal -> BudgetStep.insertInto(traversal, graph.getBudget()), root);
         ValueSemantics.correctSteps(root);
         GroupSideEffects.installInto(root);
+        TraversalHelper.applyTraversalRecursively(SequenceRewriter::rewriteSteps, root);
     }
 
     private static boolean emitsProperties(Step<?, ?> step) {

@@ -15,6 +15,8 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.TraversalParent;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.FlatMapStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.AbstractStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.EmptyStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.ExpandableStepIterator;
+import org.apache.tinkerpop.gremlin.process.traversal.traverser.util.TraverserSet;
 import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalHelper;
 import org.apache.tinkerpop.gremlin.structure.util.StringFactory;
 import org.jspecify.annotations.Nullable;
@@ -70,8 +72,22 @@ public final class Steps {
         }
     }
 
+    /** Sets a field of a step for which TinkerPop has no setter. */
+    public static void writeField(Step<?, ?> step, String fieldName, Object value) {
+        try {
+            FieldUtils.writeField(step, fieldName, value, true);
+        } catch (IllegalAccessException e) {
+            throw new LinkageError("Cannot write field=" + fieldName + " of " + step.getClass(), e);
+        }
+    }
+
+    /** Makes {@code step} hold the traversers that its parent or child adds in {@code buffer}. */
+    public static <S> void replaceInputBuffer(Step<S, ?> step, TraverserSet<S> buffer) {
+        writeField(step, "starts", new ExpandableStepIterator<>(step, buffer));
+    }
+
     /** Steps with the same arguments are equal, so {@code indexOf} could find another one. */
-    private static int findIndex(Step<?, ?> step) {
+    public static int findIndex(Step<?, ?> step) {
         int index = 0;
         for (Step<?, ?> earlier = step.getPreviousStep();
                 !(earlier instanceof EmptyStep);

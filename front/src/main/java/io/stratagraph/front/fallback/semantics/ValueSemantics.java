@@ -22,5 +22,7 @@ public final class ValueSemantics {
         Steps.forEachStep(root, ConversionRewriter::rewriteStep);
         Steps.forEachStep(root, ReductionRewriter::rewriteStep);
         Steps.forEachStep(root, TextRewriter::rewriteStep);
+        Steps.forEachStep(root, ItemRewriter::rewriteStep);
+        Steps.forEachStep(root, HistoryRewriter::rewriteStep);
     }
 }

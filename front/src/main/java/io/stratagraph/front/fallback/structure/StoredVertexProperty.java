@@ -13,7 +13,7 @@ import org.apache.tinkerpop.gremlin.structure.util.StringFactory;
 import org.jspecify.annotations.Nullable;
 
 /** One value of a vertex property. A change to it rewrites all values of its key. */
-final class StoredVertexProperty<V> implements VertexProperty<V> {
+public final class StoredVertexProperty<V> implements VertexProperty<V> {
     private final StoredVertex vertex;
     private final String key;
     private final int originalIndex;
@@ -31,6 +31,11 @@ final class StoredVertexProperty<V> implements VertexProperty<V> {
     @Override
     public Object id() {
         return id;
+    }
+
+    /** Returns whether the id is a hash of the vertex, the key and an index, which another vertex can have too. */
+    public boolean hasDerivedId() {
+        return VertexPropertyIds.hasDerivedId(vertex.getId(), key, original);
     }
 
     @Override

@@ -29,6 +29,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Translates the steps whose results, or effects, are those of child traversals. */
 final class BranchBuilder {
+    /** The indexes of the options of {@code choose(operand)}. */
+    private static final int NONE_INDEX = 0;
+
+    private static final int UNPRODUCTIVE_INDEX = 1;
+    private static final int FIRST_TEST_INDEX = 2;
+
     private final PlanBuilder builder;
 
     BranchBuilder(PlanBuilder builder) {
@@ -132,19 +138,21 @@ final class BranchBuilder {
                 children.add(child);
             }
         }
-        children.add(defaults.getOrDefault(Pick.none, new Bytecode()));
-        children.add(defaults.getOrDefault(Pick.unproductive, new Bytecode()));
+        // If an option has a barrier, the options run one after another, and TinkerPop starts with these two.
+        children.add(NONE_INDEX, defaults.getOrDefault(Pick.none, new Bytecode()));
+        children.add(UNPRODUCTIVE_INDEX, defaults.getOrDefault(Pick.unproductive, new Bytecode()));
         addBranch(new Selector(operand, value -> findOption(tests, value)), children.toArray());
     }
 
     private static int findOption(List<P<Object>> tests, @Nullable Object value) {
         if (Values.isAbsent(value)) {
-            return tests.size() + 1;
+            return UNPRODUCTIVE_INDEX;
         }
-        int index = 0;
-        while (index < tests.size() && !tests.get(index).test(value)) {
-            index++;
+        for (int index = 0; index < tests.size(); index++) {
+            if (tests.get(index).test(value)) {
+                return FIRST_TEST_INDEX + index;
+            }
         }
-        return index;
+        return NONE_INDEX;
     }
 }

@@ -15,6 +15,7 @@ import io.stratagraph.front.plan.PlanNode.Label;
 import io.stratagraph.front.plan.PlanNode.Select;
 import io.stratagraph.front.plan.PlanNode.Where;
 import io.stratagraph.front.plan.rewrite.PlanUsage;
+import io.stratagraph.front.plan.value.Combiner;
 import io.stratagraph.front.plan.value.Values;
 import io.stratagraph.front.query.CanonicalPredicate;
 import io.stratagraph.front.query.CountPredicates;
@@ -242,7 +243,18 @@ final class ConditionBuilder {
                 predicate instanceof CanonicalPredicate && (Object) predicate.getBiPredicate() instanceof Compare found
                         ? found
                         : null;
-        builder.nodes.add(new Where(operands, test::test, comparison));
+        // A connective decides per pair of values whether a membership test, which casts its operand, runs.
+        boolean mayFail = predicate instanceof ConnectiveP && testsMembership(predicate);
+        builder.nodes.add(new Where(operands, mayFail ? (Combiner.Fallible) test::test : test::test, comparison));
+    }
+
+    private static boolean testsMembership(P<?> predicate) {
+        return switch (predicate) {
+            case ConnectiveP<?> connective ->
+                connective.getPredicates().stream().anyMatch(ConditionBuilder::testsMembership);
+            case NotP<?> negation -> testsMembership(negation.negate());
+            default -> (Object) predicate.getBiPredicate() instanceof Contains;
+        };
     }
 
     /** Adds one operand per step label of {@code predicate}, and returns its test on the values of all operands. */

@@ -9,6 +9,7 @@ import io.stratagraph.front.plan.value.EvaluationException;
 import io.stratagraph.front.plan.value.Values;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,6 +44,8 @@ final class MathExpression implements Combiner {
             "abs", "signum", "ceil", "floor", "sqrt", "cbrt", "exp", "log", "log2", "log10", "sin", "cos", "tan",
             "asin", "acos", "atan", "sinh", "cosh", "tanh");
 
+    private static final Set<String> DIVISIONS = Set.of("/", "%");
+
     private static final Cache<String, MathExpression> CACHE = Caffeine.newBuilder()
             .maximumSize(MAX_CACHED_COUNT)
             .executor(Runnable::run)
@@ -54,6 +57,9 @@ final class MathExpression implements Combiner {
     private final List<String> variables;
     private final Term root;
 
+    /** Whether a divisor has several variables. */
+    private final boolean mayFailForCombination;
+
     private MathExpression(String text) {
         variables = IDENTIFIER
                 .matcher(text)
@@ -64,9 +70,11 @@ final class MathExpression implements Combiner {
                 .toList();
         Deque<Term> stack = new ArrayDeque<>();
         try {
-            for (Token token : ShuntingYard.convertToRPN(text, Map.of(), Map.of(), Set.copyOf(variables), false)) {
+            Token[] tokens = ShuntingYard.convertToRPN(text, Map.of(), Map.of(), Set.copyOf(variables), false);
+            for (Token token : tokens) {
                 stack.push(createTerm(token, stack));
             }
+            mayFailForCombination = hasDivisorOfSeveralVariables(tokens);
         } catch (RuntimeException e) {
             throw new UnsupportedStepException("the expression is malformed");
         }
@@ -98,6 +106,37 @@ final class MathExpression implements Combiner {
             }
         }
         return root.applyAsDouble(operands);
+    }
+
+    @Override
+    public boolean mayFailForCombination() {
+        return mayFailForCombination;
+    }
+
+    /** {@code tokens} are in postfix order, so a divisor ends directly before its operator. */
+    private static boolean hasDivisorOfSeveralVariables(Token[] tokens) {
+        for (int end = 0; end < tokens.length; end++) {
+            if (tokens[end] instanceof OperatorToken token
+                    && DIVISIONS.contains(token.getOperator().getSymbol())) {
+                Set<String> names = new HashSet<>();
+                for (int index = end - 1, missingCount = 1; missingCount > 0; index--) {
+                    missingCount += countArguments(tokens[index]) - 1;
+                    if (tokens[index] instanceof VariableToken variable) {
+                        names.add(variable.getName());
+                    }
+                }
+                if (names.size() > 1) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static int countArguments(Token token) {
+        return token instanceof OperatorToken operation
+                ? operation.getOperator().getNumOperands()
+                : token instanceof FunctionToken ? 1 : 0;
     }
 
     /** Removes the arguments of {@code token} from {@code stack}. */

@@ -14,14 +14,8 @@ import io.stratagraph.front.plan.value.PropertyView;
 import io.stratagraph.front.plan.value.Reduction;
 import io.stratagraph.front.plan.value.Values;
 import io.stratagraph.model.value.EquivalenceMap;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode.Instruction;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
@@ -88,13 +82,14 @@ final class ValueSteps {
             }
             case "limit", "range", "skip" -> {
                 Range range = Arguments.toRange(step);
-                yield new Compute(name, value -> sliceItems(value, range.low(), range.high() - range.low()), true);
+                yield new Compute(
+                        name, value -> Values.sliceItems(value, range.low(), range.high() - range.low()), true);
             }
             case "tail" -> {
                 long count = BarrierBuilder.toTailCount(arguments);
                 yield new Compute(
                         name,
-                        value -> sliceItems(
+                        value -> Values.sliceItems(
                                 value, Math.max(0, Values.getItems(value).size() - count), count),
                         true);
             }
@@ -109,23 +104,5 @@ final class ValueSteps {
                 name,
                 value -> value instanceof Iterable
                         && Values.getItems(value).stream().anyMatch(witness) == needsWitness);
-    }
-
-    /** Returns at most {@code count} items from index {@code low} on. A value without items is its own result. */
-    private static @Nullable Object sliceItems(@Nullable Object value, long low, long count) {
-        if (value instanceof Map<?, ?> map) {
-            Map<Object, Object> slice = new LinkedHashMap<>();
-            map.entrySet().stream()
-                    .skip(low)
-                    .limit(count)
-                    .forEach(entry -> slice.put(entry.getKey(), entry.getValue()));
-            return slice;
-        }
-        if (!(value instanceof Iterable)) {
-            return value;
-        }
-        Collection<Object> slice = value instanceof Set ? new LinkedHashSet<>() : new ArrayList<>();
-        Values.getItems(value).stream().skip(low).limit(count).forEach(slice::add);
-        return slice;
     }
 }

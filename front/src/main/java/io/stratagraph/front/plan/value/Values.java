@@ -10,6 +10,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -86,6 +88,24 @@ public final class Values {
             case Path path -> path.objects();
             case null, default -> IteratorUtils.asList(value);
         };
+    }
+
+    /** Returns at most {@code count} items from index {@code low} on. A value without items is its own result. */
+    public static @Nullable Object sliceItems(@Nullable Object value, long low, long count) {
+        if (value instanceof Map<?, ?> map) {
+            Map<Object, Object> slice = new LinkedHashMap<>();
+            map.entrySet().stream()
+                    .skip(low)
+                    .limit(count)
+                    .forEach(entry -> slice.put(entry.getKey(), entry.getValue()));
+            return slice;
+        }
+        if (!(value instanceof Iterable)) {
+            return value;
+        }
+        Collection<Object> slice = value instanceof Set ? new LinkedHashSet<>() : new ArrayList<>();
+        getItems(value).stream().skip(low).limit(count).forEach(slice::add);
+        return slice;
     }
 
     /** Returns the work units of a function that visits the direct members of {@code value}. */

@@ -1,0 +1,237 @@
+package io.stratagraph.front.fallback.process;
+
+import io.stratagraph.front.fallback.semantics.Steps;
+import io.stratagraph.front.fallback.structure.WorkBudget;
+import org.apache.tinkerpop.gremlin.process.traversal.Step;
+import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
+import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
+import org.apache.tinkerpop.gremlin.process.traversal.step.Barrier;
+import org.apache.tinkerpop.gremlin.process.traversal.step.TraversalParent;
+import org.apache.tinkerpop.gremlin.process.traversal.step.branch.BranchStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.branch.LocalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.branch.OptionalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.branch.RepeatStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.CoinStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.DedupGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.DropStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.RangeGlobalStepContract;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.SampleGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.TailGlobalStepContract;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.CoalesceStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.FlatMapStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.FoldStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.GraphStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.MatchStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.NoOpBarrierStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.OrderGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.TraversalFlatMapStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.VertexStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.StartStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.ComputerAwareStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.ReducingBarrierStep;
+import org.apache.tinkerpop.gremlin.process.traversal.traverser.util.TraverserSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Inserts {@link UnbulkStep}s. Bulk must not change a result, but TinkerPop runs a mutation, and several other steps, once per
+ * traverser whatever its bulk.
+ */
+final class UnbulkPlanner {
+    /** A step that must see each traverser separately. It gets its {@link UnbulkStep} once a source of bulk is found before it. */
+    private final class Target {
+        final Step<?, ?> step;
+
+        /** Whether a write may run for one input of {@code step} before the next is computed. */
+        final boolean precedesWrite;
+
+        private @Nullable BulkSplitter splitter;
+
+        Target(Step<?, ?> step, boolean precedesWrite) {
+            this.step = step;
+            this.precedesWrite = precedesWrite;
+        }
+
+        BulkSplitter requireSplitter() {
+            if (splitter == null) {
+                splitter = new BulkSplitter(budget, null);
+                insertStep(step.getTraversal(), Steps.findIndex(step), splitter);
+            }
+            return splitter;
+        }
+    }
+
+    private final WorkBudget budget;
+
+    /** Copies that merge again, as they do in a loop, would combine their sack with itself. */
+    private final boolean mergesSacks;
+
+    private UnbulkPlanner(Traversal.Admin<?, ?> root, WorkBudget budget) {
+        this.budget = budget;
+        this.mergesSacks = root.getSideEffects().getSackMerger() != null;
+    }
+
+    /**
+     * Inserts a step before each step that ignores bulk, and wherever that bulk arises. The steps in between thus see the writes
+     * that were made for the earlier traversers. Child traversals are included.
+     */
+    static void insertInto(Traversal.Admin<?, ?> root, WorkBudget budget) {
+        new UnbulkPlanner(root, budget).planTraversal(root, null);
+    }
+
+    private void planTraversal(Traversal.Admin<?, ?> traversal, @Nullable Target outerTarget) {
+        insertAfterSorts(traversal);
+        Target target = outerTarget;
+        for (int index = traversal.getSteps().size() - 1; index >= 0; index--) {
+            Step<?, ?> step = traversal.getSteps().get(index);
+            if (step instanceof ReducingBarrierStep || step instanceof DedupGlobalStep) {
+                target = null;
+            } else if (target != null && mayCreateBulk(step)) {
+                splitBulk(traversal, index + 1, target);
+            }
+            target = StepEffects.isFullBarrier(step) ? null : target;
+            boolean precedesWrite = target != null && target.precedesWrite;
+            planChildren(step, precedesWrite && !mergesSacks ? target : null);
+            boolean writes = StepEffects.containsStep(step, UnbulkPlanner::writesPerTraverser);
+            if (writes || ignoresBulk(step) || (target != null && dependsOnEarlierInputs(step))) {
+                target = new Target(step, precedesWrite || writes);
+            }
+        }
+        TraversalParent parent = traversal.getParent();
+        if (target != null && (parent instanceof RepeatStep || parent instanceof BranchStep)) {
+            splitBulk(traversal, 0, target);
+        }
+    }
+
+    private void planChildren(Step<?, ?> step, @Nullable Target target) {
+        if (step instanceof TraversalParent parent) {
+            parent.getGlobalChildren().forEach(child -> planTraversal(child, target));
+            parent.getLocalChildren()
+                    .forEach(child -> planTraversal(child, streamsLocalChildren(step) ? target : null));
+        }
+        if (target != null && step instanceof RepeatStep<?> loop && (loop.untilFirst || loop.emitFirst)) {
+            Steps.replaceInputBuffer(loop, new SplittingBuffer<>(new BulkSplitter(budget, target.requireSplitter())));
+        }
+    }
+
+    /** Splits the traversers that enter the step at {@code index}. */
+    @SuppressWarnings("ReferenceEquality") // Steps with the same arguments are equal.
+    private void splitBulk(Traversal.Admin<?, ?> traversal, int index, Target target) {
+        boolean isAtTarget =
+                index < traversal.getSteps().size() && traversal.getSteps().get(index) == target.step;
+        BulkSplitter targetSplitter = target.requireSplitter();
+        if (!isAtTarget) {
+            insertStep(traversal, index, new BulkSplitter(budget, targetSplitter));
+        }
+    }
+
+    private static void insertStep(Traversal.Admin<?, ?> traversal, int index, BulkSplitter splitter) {
+        traversal.addStep(index, new UnbulkStep<>(traversal, splitter));
+    }
+
+    /** Returns whether {@code step} may pass a traverser after it has dropped an equal one. */
+    private static boolean dependsOnEarlierInputs(Step<?, ?> step) {
+        return switch (step) {
+            case RangeGlobalStepContract<?> range -> range.getLowRange() > 0;
+            case TraversalParent parent ->
+                StepEffects.containsStep(parent.getLocalChildren(), UnbulkPlanner::differsPerRun)
+                        || parent.getGlobalChildren().stream()
+                                .flatMap(child -> child.getSteps().stream())
+                                .anyMatch(UnbulkPlanner::dependsOnEarlierInputs);
+            default -> false;
+        };
+    }
+
+    private static boolean streamsLocalChildren(Step<?, ?> step) {
+        return step instanceof LocalStep
+                || step instanceof OptionalStep
+                || step instanceof TraversalFlatMapStep
+                || step instanceof CoalesceStep;
+    }
+
+    private static boolean writesPerTraverser(Step<?, ?> step) {
+        return StepEffects.isMutation(step) && !(step instanceof DropStep);
+    }
+
+    /** A sort merges equal traversers. A later step with the results a and b would then emit a, a, b, b for a, b, a, b. */
+    private void insertAfterSorts(Traversal.Admin<?, ?> traversal) {
+        boolean isOrderUsed = true;
+        boolean reordersCopies = false;
+        for (int index = traversal.getSteps().size() - 1; index >= 0; index--) {
+            Step<?, ?> step = traversal.getSteps().get(index);
+            switch (step) {
+                case OrderGlobalStep<?, ?> _ -> {
+                    if (reordersCopies) {
+                        insertStep(traversal, index + 1, new BulkSplitter(budget, null));
+                    }
+                    reordersCopies = false;
+                }
+                case FoldStep<?, ?> _, RangeGlobalStepContract<?> _, TailGlobalStepContract<?> _ -> isOrderUsed = true;
+                case ReducingBarrierStep<?, ?> _, DedupGlobalStep<?> _ -> {
+                    isOrderUsed = false;
+                    reordersCopies = false;
+                }
+                case BranchStep<?, ?, ?> _, OptionalStep<?> _, GraphStep<?, ?> _ -> reordersCopies |= isOrderUsed;
+                // Adjacent elements have no defined order.
+                case FlatMapStep<?, ?> _ when !(step instanceof VertexStep) -> reordersCopies |= isOrderUsed;
+                default -> {}
+            }
+        }
+    }
+
+    private static boolean mayCreateBulk(Step<?, ?> step) {
+        return (step instanceof Barrier && !(step instanceof RangeGlobalStepContract))
+                || step instanceof StartStep
+                || step instanceof ComputerAwareStep
+                || step instanceof MatchStep.MatchStartStep
+                || step instanceof LocalStep
+                || step instanceof OptionalStep;
+    }
+
+    private static boolean ignoresBulk(Step<?, ?> step) {
+        if (StepEffects.isMutation(step)) {
+            return writesPerTraverser(step);
+        }
+        return switch (step) {
+            case CoinStep<?> _ -> true;
+            case FoldStep<?, ?> fold -> !fold.isListFold();
+            case LocalStep<?, ?> _ -> false;
+            // optional() passes the bulk to its child, in which a barrier would see several traversers.
+            case OptionalStep<?> optional ->
+                StepEffects.containsStep(
+                        optional.getLocalChildren(),
+                        nested -> differsPerRun(nested)
+                                || (nested instanceof Barrier && !(nested instanceof NoOpBarrierStep)));
+            case TraversalParent parent ->
+                StepEffects.containsStep(parent.getLocalChildren(), UnbulkPlanner::differsPerRun)
+                        || parent.getGlobalChildren().stream()
+                                .flatMap(child -> child.getSteps().stream())
+                                .anyMatch(UnbulkPlanner::ignoresBulk);
+            default -> false;
+        };
+    }
+
+    private static boolean differsPerRun(Step<?, ?> step) {
+        return StepEffects.isEffect(step) || step instanceof CoinStep || step instanceof SampleGlobalStep;
+    }
+
+    /** The input of a loop that tests before its body. The traversers of each iteration return to it, and merge there. */
+    @SuppressWarnings("serial")
+    private static final class SplittingBuffer<S> extends TraverserSet<S> {
+        private final BulkSplitter splitter;
+
+        SplittingBuffer(BulkSplitter splitter) {
+            this.splitter = splitter;
+        }
+
+        @Override
+        @SuppressWarnings("ReferenceEquality") // A copy equals its source.
+        public Traverser.Admin<S> remove() {
+            if (isEmpty()) {
+                return super.remove();
+            }
+            Traverser.Admin<S> source = element();
+            Traverser.Admin<S> output = splitter.takeTraverser(source);
+            return output == source ? super.remove() : output;
+        }
+    }
+}
