@@ -26,6 +26,8 @@ final class JavaScriptValues {
             // The driver reads a byte as unsigned.
             case Byte number -> number.shortValue();
             case BigDecimal _, Character _, TemporalAmount _ -> String.valueOf(value);
+            // The driver reads the years 0 to 99 of an OffsetDateTime as 1900 to 1999.
+            case OffsetDateTime date when date.getYear() >= 0 && date.getYear() < 100 -> WireDates.toDate(date);
             case TemporalAccessor time when !(time instanceof OffsetDateTime) -> time.toString();
             case InetAddress address -> address.getHostAddress();
             case Class<?> type -> type.getName();

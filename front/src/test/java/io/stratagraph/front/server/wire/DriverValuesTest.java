@@ -245,6 +245,12 @@ class DriverValuesTest {
     }
 
     @Test
+    void sendsJavaScriptADateOfTheFirstCenturyAsAnInstant() throws IOException {
+        assertThat(transferResult(Format.GRAPH_BINARY, JAVASCRIPT, OffsetDateTime.parse("0001-01-01T00:00Z")))
+                .isEqualTo(Date.from(Instant.parse("0001-01-01T00:00:00Z")));
+    }
+
+    @Test
     void refusesASubgraphForJavaScript() {
         assertThatThrownBy(() -> transferResult(Format.GRAPH_BINARY, JAVASCRIPT, List.of(TinkerGraph.open())))
                 .hasMessageStartingWith("INVALID_REQUEST: the JavaScript driver cannot read the result of subgraph()");
