@@ -11,6 +11,6 @@ A majority vote was rejected, because a damaged leader copies its damage to the 
 
 On real processes, release 0.2.0 refilled two nodes seven times each and was upgraded. The command named one partition with 0 of 41 records, and was clean after the printed remedy. An earlier run with seven refills of one node showed no difference.
 
-**Cost.** Every vertex of every replica passes through one front server; not timed. Idempotency keys are not compared. If every node of a partition has some damaged replica, no refill is safe, and the remedy is a backup.
+**Cost.** Every vertex of every replica passes through one front server; not timed. Idempotency keys are not compared. If every node of a partition has some damaged replica, no node can be emptied, and [single replicas are replaced](bug-all-nodes-damaged.md).
 
 **Tests.** `ReplicaComparisonTest`. The simulator compares the replicas at the end of every seed.

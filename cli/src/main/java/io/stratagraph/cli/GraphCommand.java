@@ -11,6 +11,7 @@ import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** The commands that audit claims and edge halves. */
 @Command(
@@ -33,9 +34,18 @@ final class GraphCommand {
             name = "repair",
             description =
                     "Remove the differences that `graph verify` finds. An edge without a vertex is removed, and the second holder of a unique value loses it. Exits with 1, and changes nothing, if replicas differ.")
-    int repairGraph(@Mixin EndpointOptions endpoint, @Mixin OutputOptions output) {
+    int repairGraph(
+            @Mixin EndpointOptions endpoint,
+            @Mixin OutputOptions output,
+            @Option(
+                            names = "--accept-data-loss",
+                            description =
+                                    "First replace the replicas that differ with copies of the one with the most records. What only they have is lost. Run `index repair` afterwards.")
+                    boolean acceptsDataLoss) {
         AuditReport report = endpoint.createClient()
-                .callWithoutTimeout(AdminProtocol.REPAIR_GRAPH, new AdminProtocol.AuditRequest());
+                .callWithoutTimeout(
+                        acceptsDataLoss ? AdminProtocol.REFILL_AND_REPAIR_GRAPH : AdminProtocol.REPAIR_GRAPH,
+                        new AdminProtocol.AuditRequest());
         output.printResult(report, formatReport(report, "Repaired %d differences; the front server's log names each."));
         return report.hasDamagedReplicas() ? ExitCode.SOFTWARE : ExitCode.OK;
     }

@@ -34,8 +34,6 @@ final class ReplicaReportFormat {
         }
         if (!report.mismatches().isEmpty() && report.skippedNodes().isEmpty()) {
             lines.add(formatRemedy(report.nodesToRefill()));
-        }
-        if (!report.nodesToRefill().isEmpty()) {
             lines.add("Then run `index repair`, since an index may have been built from a damaged replica.");
         }
         return lines;
@@ -52,7 +50,7 @@ final class ReplicaReportFormat {
     private static String formatRemedy(List<String> nodesToRefill) {
         return switch (nodesToRefill.size()) {
             case 0 ->
-                "Empty no data directory: a damaged node may have the only intact replica of a partition. Restore a backup into a new cluster.";
+                "Empty no data directory: a damaged node may have the only intact replica of a partition. Run `graph repair --accept-data-loss`, which keeps the replica of each partition with the most records, or restore a backup into a new cluster.";
             case 1 ->
                 "Restart node=%s with an empty data directory, and verify again when it is ready."
                         .formatted(nodesToRefill.getFirst());

@@ -21,7 +21,10 @@ public final class GraphOperations {
     public static List<AdminOperation> create(NodeRuntime runtime, ClusterView view) {
         return List.of(
                 createOperation(AdminProtocol.VERIFY_GRAPH.name(), () -> GraphAudit.verifyGraph(runtime, view)),
-                createOperation(AdminProtocol.REPAIR_GRAPH.name(), () -> GraphAudit.repairGraph(runtime, view)));
+                createOperation(AdminProtocol.REPAIR_GRAPH.name(), () -> GraphAudit.repairGraph(runtime, view)),
+                createOperation(
+                        AdminProtocol.REFILL_AND_REPAIR_GRAPH.name(),
+                        () -> GraphAudit.refillAndRepairGraph(runtime, view)));
     }
 
     /** A client without an {@link AdminProtocol.AuditRequest} would read the report of damaged replicas as clean, so it gets an error. */

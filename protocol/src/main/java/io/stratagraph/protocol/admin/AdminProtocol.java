@@ -61,6 +61,8 @@ public final class AdminProtocol {
             new AdminMethod<>("graph/verify", AuditRequest.class, AuditReport.class);
     public static final AdminMethod<AuditRequest, AuditReport> REPAIR_GRAPH =
             new AdminMethod<>("graph/repair", AuditRequest.class, AuditReport.class);
+    public static final AdminMethod<AuditRequest, AuditReport> REFILL_AND_REPAIR_GRAPH =
+            new AdminMethod<>("graph/refill-and-repair", AuditRequest.class, AuditReport.class);
 
     /** Sent until it is done. */
     public static final AdminMethod<DropRequest, DropProgress> DROP_VERTEX =

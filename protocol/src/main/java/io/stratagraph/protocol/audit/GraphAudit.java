@@ -74,6 +74,14 @@ public final class GraphAudit {
         return new GraphAudit(runtime, view, true, true, view::getSnapshotTimestamp).checkReplicasAndInvariants();
     }
 
+    /** Like {@link #repairGraph}, after a {@link ReplicaRefill}. The records that only a damaged replica has are lost. */
+    public static CompletableFuture<AuditReport> refillAndRepairGraph(NodeRuntime runtime, ClusterView view) {
+        return new GraphAudit(runtime, view, false, true, view::getSnapshotTimestamp)
+                .compareReplicas()
+                .thenCompose(replicas -> ReplicaRefill.refillReplicas(runtime, view, replicas))
+                .thenCompose(_ -> repairGraph(runtime, view));
+    }
+
     /**
      * Repairs a cluster that serves no clients.
      *
@@ -88,11 +96,15 @@ public final class GraphAudit {
         return new GraphAudit(runtime, view, true, false, timestampSource).checkInvariants(partitionAgeOrder, null);
     }
 
-    private CompletableFuture<AuditReport> checkReplicasAndInvariants() {
+    private CompletableFuture<ReplicaReport> compareReplicas() {
         return runWithNewSnapshot(snapshot -> ReplicaComparison.compareReplicas(snapshot)
-                        .thenCompose(replicas -> replicas.mismatches().isEmpty()
-                                ? CompletableFuture.completedFuture(replicas)
-                                : requireCurrentSchema(snapshot).thenApply(_ -> replicas)))
+                .thenCompose(replicas -> replicas.mismatches().isEmpty()
+                        ? CompletableFuture.completedFuture(replicas)
+                        : requireCurrentSchema(snapshot).thenApply(_ -> replicas)));
+    }
+
+    private CompletableFuture<AuditReport> checkReplicasAndInvariants() {
+        return compareReplicas()
                 .thenCompose(replicas -> replicas.mismatches().isEmpty()
                         ? checkEqualReplicas(replicas)
                         : CompletableFuture.completedFuture(

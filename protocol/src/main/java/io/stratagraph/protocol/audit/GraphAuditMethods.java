@@ -16,11 +16,20 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The reads of an audit, which a storage node serves from a snapshot that {@link BackupMethods#PIN} keeps. */
+/** The calls of an audit. A storage node serves its reads from a snapshot that {@link BackupMethods#PIN} keeps. */
 public final class GraphAuditMethods {
     public static final RpcMethod<Request, Records> READ = RpcMethod.of(62, "audit.read", Request.class, Records.class)
             .withWorkClass(WorkClass.BACKGROUND)
             .withPartition(Request::partition);
+
+    /**
+     * Makes a node delete its replica, which the leader then sends again. Returns false, and deletes nothing, unless one of
+     * the source nodes leads. From feature version 3.
+     */
+    public static final RpcMethod<DiscardRequest, Boolean> DISCARD_REPLICA = RpcMethod.of(
+                    90, "audit.discardReplica", DiscardRequest.class, Boolean.class)
+            .withWorkClass(WorkClass.COMMIT)
+            .withPartition(DiscardRequest::partition);
 
     public static final int BUCKET_COUNT = 1 << 16;
 
@@ -29,6 +38,9 @@ public final class GraphAuditMethods {
     public static int getBucket(long fingerprint) {
         return (int) fingerprint & (BUCKET_COUNT - 1);
     }
+
+    /** The replicas on {@code sourceNodes} are intact. */
+    public record DiscardRequest(int partition, List<String> sourceNodes) {}
 
     /** {@code cursor} continues a scan, and is null otherwise. */
     public record Request(long pinId, int partition, Read read, byte @Nullable [] cursor) {}

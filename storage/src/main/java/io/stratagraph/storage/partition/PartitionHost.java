@@ -222,6 +222,24 @@ public final class PartitionHost implements AutoCloseable {
         return replica == null ? null : replica.getGroup().getLeaderName();
     }
 
+    /** Returns whether one of {@code sourceNodes} leads, so that the replica was discarded. It then opens again, empty. */
+    boolean discardReplica(int partition, List<String> sourceNodes) {
+        PartitionReplica replica = replicas.get(partition);
+        String leaderName = getLeaderHint(partition);
+        if (replica == null || leaderName == null) {
+            return false;
+        }
+        if (replica.getGroup().isLeader()) {
+            replica.getGroup().transferLeadership(sourceNodes.getFirst());
+            return false;
+        }
+        boolean canDiscard = sourceNodes.contains(leaderName);
+        if (canDiscard) {
+            removeReplica(partition);
+        }
+        return canDiscard;
+    }
+
     private GraphEngine getEngine() {
         if (engine == null) {
             engine = new GraphEngine(context.runtime(), context.store(), cacheBytes);

@@ -2,6 +2,7 @@ package io.stratagraph.storage.partition;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.stratagraph.protocol.audit.GraphAuditMethods;
 import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
 import io.stratagraph.protocol.cluster.RecoveryMethods;
 import io.stratagraph.protocol.index.IndexMethods;
@@ -69,6 +70,9 @@ final class PartitionServer {
                 (_, _) -> completedFuture(ReplicaLimits.computeLimits(runtime.getMemoryPool())));
         rpc.register(StorageMethods.GET_LABEL_COUNTS, (_, partition) -> readLabelCounts(partition));
         rpc.register(RecoveryMethods.ADVANCE, (_, request) -> completedFuture(advanceRecovery(request)));
+        rpc.register(
+                GraphAuditMethods.DISCARD_REPLICA,
+                (_, request) -> completedFuture(host.discardReplica(request.partition(), request.sourceNodes())));
         rpc.register(IndexMethods.PULL, (_, request) -> pull(request));
         new PostingScanServer(host, scans).registerHandlers(rpc);
     }

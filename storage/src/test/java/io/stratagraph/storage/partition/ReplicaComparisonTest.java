@@ -28,10 +28,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Deletes keys from the state store of single replicas, and audits the result. */
 class ReplicaComparisonTest {
@@ -114,6 +116,82 @@ class ReplicaComparisonTest {
         assertThat(replicas.nodesToRefill()).isEmpty();
     }
 
+    /** Each node has the only intact replica of some partition in one of the cases, as the leader or as a follower. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void refillsSingleReplicasIfAllNodesAreDamaged(int intactIndex) {
+        SimulatedNode intactNode = cluster.nodes.get(intactIndex);
+        cluster.getOtherNodes(intactNode).forEach(node -> deleteFirstKey(node, 0, VERTEX_SPACE));
+        deleteFirstKey(intactNode, 1, VERTEX_SPACE);
+        long epoch = client.view.getMap().recovery().epoch();
+
+        AuditReport report = cluster.await(startRefill());
+
+        assertThat(report.hasDifferences()).isFalse();
+        assertThat(report.edgeHalfCount()).isEqualTo(2 * VERTEX_COUNT);
+        assertThat(report.replicas().skippedNodes()).isEmpty();
+        assertThat(client.view.getMap().recovery().epoch())
+                .as("no partition has lost its majority")
+                .isEqualTo(epoch);
+    }
+
+    @Test
+    void keepsOneReplicaIfEachLacksAnotherRecord() {
+        for (int index = 0; index < cluster.nodes.size(); index++) {
+            deleteFirstKey(cluster.nodes.get(index), 0, new byte[] {2, 3, 5}[index]);
+        }
+        assertThat(verifyGraph().replicas().mismatches().getFirst().intact()).isEmpty();
+
+        assertThat(cluster.await(startRefill()).countDifferences()).isEqualTo(1);
+
+        AuditReport report = verifyGraph();
+        assertThat(report.hasDifferences()).isFalse();
+        assertThat(report.edgeHalfCount()).isEqualTo(2 * VERTEX_COUNT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "0, false", "2, true", "2, false", "10, true", "100, false"})
+    void repeatsARefillAfterItsNodeHasStopped(long delayMillis, boolean isCrash) {
+        SimulatedNode node = cluster.getLeader(0);
+        deleteFirstKey(node, 0, VERTEX_SPACE);
+        AtomicBoolean isDiscarded = new AtomicBoolean();
+        cluster.simulation.getNetwork().addInterceptor(message -> {
+            if (message.getMethod().equals(GraphAuditMethods.DISCARD_REPLICA)
+                    && !message.isRequest()
+                    && cluster.getGroup(node, 0) == null) {
+                isDiscarded.set(true);
+            }
+            return false;
+        });
+        CompletableFuture<?> refill = startRefill();
+        cluster.simulation.runUntil(isDiscarded::get);
+        cluster.runForMillis(delayMillis);
+
+        if (isCrash) {
+            node.crash();
+        } else {
+            node.kill();
+        }
+        cluster.simulation.runUntil(refill::isDone);
+        cluster.start(node);
+        cluster.waitUntilReady();
+
+        AuditReport report = cluster.await(startRefill());
+        assertThat(report.hasDifferences()).isFalse();
+        assertThat(report.edgeHalfCount()).isEqualTo(2 * VERTEX_COUNT);
+    }
+
+    @Test
+    void refillsNothingWhileAReplicaIsUnreachable() {
+        deleteFirstKey(cluster.nodes.get(0), 0, VERTEX_SPACE);
+        cluster.nodes.get(2).kill();
+        cluster.runForMillis(3_000);
+
+        assertThatThrownBy(() -> cluster.await(startRefill())).hasMessageContaining("nodes=[storage3]");
+
+        assertThat(verifyGraph().hasDamagedReplicas()).isTrue();
+    }
+
     @Test
     void findsNoDifferenceWhileReplicasMoveEdgesAndDeleteClaims() {
         client.setSchema(new Schema(2, 1, List.of(), List.of(new EdgeOrder("paid", "amount"))));
@@ -163,6 +241,10 @@ class ReplicaComparisonTest {
                         () -> cluster.await(client.submit(() -> GraphAudit.repairGraph(client.runtime, client.view))))
                 .hasMessageContaining("nodes=[storage3]");
         assertThat(verifyGraph().edgeHalfCount()).isEqualTo(2 * VERTEX_COUNT);
+    }
+
+    private CompletableFuture<AuditReport> startRefill() {
+        return client.submit(() -> GraphAudit.refillAndRepairGraph(client.runtime, client.view));
     }
 
     private AuditReport verifyGraph() {
