@@ -101,6 +101,7 @@ public final class StorageNode implements AutoCloseable {
                 firstLoop.raftHost,
                 firstLoop.store,
                 PartitionKeys.getMetadataPrefix(),
+                identity.existedAtStart(),
                 rebuildDelay);
         this.peerMonitor = new PeerMonitor(runtime, firstLoop.view);
         registerHandlers(runtime.getRpc());
@@ -131,7 +132,7 @@ public final class StorageNode implements AutoCloseable {
 
     /** Joins the cluster. Data partitions open when the first cluster map arrives. */
     public void start() {
-        firstLoop.view.startHeartbeats(this::collectHeartbeat);
+        metadata.runAfterOriginCheck(() -> firstLoop.view.startHeartbeats(this::collectHeartbeat));
     }
 
     /** A node that is not warm replicates, votes and fills its cache. It is not ready, and leads only if no other can. Thread-safe. */

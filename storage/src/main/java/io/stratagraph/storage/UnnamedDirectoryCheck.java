@@ -33,7 +33,7 @@ final class UnnamedDirectoryCheck implements Consumer<ClusterMap> {
         List<Integer> storedPartitions = storedGroupIds.stream()
                 .filter(id -> id != ClusterMap.METADATA_PARTITION)
                 .toList();
-        if (identity.existedAtStart() || storedPartitions.isEmpty()) {
+        if (identity.existedAtStart() || storedGroupIds.isEmpty()) {
             identity.createAfterJoin();
         } else {
             view.addListener(new UnnamedDirectoryCheck(runtime, view.getConfig().name(), identity, storedPartitions));

@@ -11,6 +11,7 @@ import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.cluster.NodeStatus;
+import io.stratagraph.protocol.cluster.Outage;
 import io.stratagraph.raft.RaftOptions;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.simulation.SimulatedNode;
@@ -46,15 +47,65 @@ class NodeIdentityTest {
         first.startUntilReady(machine, "storage2");
     }
 
-    /** A known issue: a directory of release 0.1.0 has no identity file, and nothing else in it names its cluster. */
+    @ParameterizedTest
+    @CsvSource({"storage5, false", "storage5, true", "storage1, false", "storage1, true"})
+    void refusesTheUnnamedDirectoryOfAnotherCluster(String name, boolean areAllUnnamed) {
+        Cluster second = new Cluster("second");
+        SimulatedNode machine = first.crashNode(name);
+        machine.restoreDisk(second.crashNode(name).captureDisk());
+        deleteIdentity(machine);
+        if (areAllUnnamed) {
+            first.machines.keySet().stream()
+                    .filter(other -> !other.equals(name))
+                    .forEach(other -> {
+                        deleteIdentity(first.crashNode(other));
+                        first.startNode(first.machines.get(other), other);
+                    });
+        }
+
+        assertThat(first.startUntilFailure(machine, name))
+                .contains(second.machines.get("storage2").getAddress().toString(), "nothing was deleted");
+
+        machine.wipeDisk();
+        first.startUntilReady(machine, name);
+    }
+
+    @Test
+    void reportsNoLossWhileMovedDirectoriesAreChecked() {
+        Cluster moved = moveUnnamedDirectories();
+        simulation
+                .getNetwork()
+                .addInterceptor(message -> message.getMethod().equals(MetadataProtocol.GET_STORED_ADDRESSES));
+        moved.machines.forEach((name, machine) -> moved.startNode(machine, name));
+        ClusterView view = new ClusterView(
+                moved.indexMachine.start(), moved.createConfig(moved.indexMachine, "index1", NodeRole.INDEX));
+
+        assertThat(simulation.await(view.createMajorityRecovery().findOutages()).outages())
+                .extracting(Outage::cause)
+                .containsExactly(Outage.Cause.RESUMING);
+    }
+
+    @Test
+    void acceptsUnnamedDirectoriesThatHaveAllMoved() {
+        Cluster moved = moveUnnamedDirectories();
+        // The last node starts after the others have stored the new addresses and restarted.
+        List<String> earlyNames = List.copyOf(moved.machines.keySet()).subList(0, 5);
+        for (int round = 0; round < 2; round++) {
+            earlyNames.forEach(name -> moved.startNode(moved.crashNode(name), name));
+            simulation.runFor(Duration.ofSeconds(8));
+        }
+
+        moved.startUntilReady(moved.machines.get("storage6"), "storage6");
+    }
+
+    /** A known issue: nothing but addresses names the cluster in a directory of release 0.1.0. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void refusesTheUnnamedDirectoryOfAnotherCluster() {
-        Cluster second = new Cluster("second");
+    void refusesTheUnnamedDirectoryOfAnotherClusterWithTheSameAddresses() {
+        Cluster second = new Cluster(new Simulation(2), "first");
         SimulatedNode machine = first.crashNode("storage5");
         machine.restoreDisk(second.crashNode("storage5").captureDisk());
-        simulation.await(machine.start().getDisk().delete("identity"));
-        machine.crash();
+        deleteIdentity(machine);
         machine.expectFailure();
 
         first.startNode(machine, "storage5");
@@ -100,8 +151,7 @@ class NodeIdentityTest {
         SimulatedNode machine = first.crashNode("storage5");
         machine.restoreDisk(first.crashNode("storage6").captureDisk());
         if (lacksIdentityFile) {
-            simulation.await(machine.start().getDisk().delete("identity"));
-            machine.crash();
+            deleteIdentity(machine);
         }
 
         assertThat(first.startUntilFailure(machine, "storage5")).contains(expectedMessage, "node=storage5");
@@ -128,22 +178,48 @@ class NodeIdentityTest {
         first.startUntilReady(machine, name);
     }
 
+    /** Returns stopped machines with other addresses that have the directories of the first cluster. */
+    private Cluster moveUnnamedDirectories() {
+        Cluster moved = new Cluster("moved");
+        moved.indexMachine.crash();
+        first.indexMachine.crash();
+        moved.machines.forEach((name, machine) -> {
+            machine.crash();
+            machine.restoreDisk(first.crashNode(name).captureDisk());
+            deleteIdentity(machine);
+        });
+        return moved;
+    }
+
+    /** Makes the directory of a stopped node look like one of release 0.1.0. */
+    private void deleteIdentity(SimulatedNode machine) {
+        simulation.await(machine.start().getDisk().delete("identity"));
+        machine.crash();
+    }
+
     /** Six storage nodes. All clusters use the same node names, on different machines. */
     private final class Cluster {
         final Map<String, SimulatedNode> machines = new LinkedHashMap<>();
         final Map<String, StorageNode> nodes = new LinkedHashMap<>();
         private final Map<String, NodeAddress> metadataVoters = new LinkedHashMap<>();
+        final SimulatedNode indexMachine;
+        private final Simulation simulation;
         private final ClusterView view;
 
         Cluster(String clusterName) {
+            this(NodeIdentityTest.this.simulation, clusterName);
+        }
+
+        Cluster(Simulation simulation, String clusterName) {
+            this.simulation = simulation;
             IntStream.rangeClosed(1, 6)
                     .forEach(number -> machines.put("storage" + number, simulation.addNode(clusterName + number)));
             machines.keySet().stream()
                     .limit(3)
                     .forEach(name -> metadataVoters.put(name, machines.get(name).getAddress()));
             machines.forEach((name, machine) -> startNode(machine, name));
-            SimulatedNode index = simulation.addNode(clusterName + "-index");
-            view = new ClusterView(index.start(), createConfig(index, "index1", NodeRole.INDEX));
+            indexMachine = simulation.addNode(clusterName + "-index");
+            view = new ClusterView(indexMachine.start(), createConfig(indexMachine, "index1", NodeRole.INDEX));
             view.start(() -> NodeStatus.of(true));
             simulation.runUntil(() -> nodes.values().stream().allMatch(StorageNode::isReady), TIMEOUT);
             simulation.runFor(Duration.ofSeconds(2));

@@ -2,6 +2,7 @@ package io.stratagraph.protocol.cluster;
 
 import io.stratagraph.model.VersionRange;
 import io.stratagraph.model.schema.Schema;
+import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.RpcMethod;
 import io.stratagraph.runtime.work.WorkClass;
 import java.util.List;
@@ -47,7 +48,14 @@ public final class MetadataProtocol {
     public static final RpcMethod<Void, String> PROBE_NEXT_LEADER =
             RpcMethod.of(29, "probeNextLeader", Void.class, String.class).withWorkClass(WorkClass.CONSENSUS);
 
+    /** Returns the addresses of metadata replicas that a storage node's directory holds, also from before an upgrade from 0.1.0. */
+    public static final RpcMethod<Void, Addresses> GET_STORED_ADDRESSES =
+            RpcMethod.of(91, "getStoredAddresses", Void.class, Addresses.class).withWorkClass(WorkClass.COMMIT);
+
     private MetadataProtocol() {}
+
+    /** The response to {@link #GET_STORED_ADDRESSES}. */
+    public record Addresses(List<NodeAddress> addresses) {}
 
     /**
      * How far a decommission is.

@@ -30,7 +30,7 @@ final class PartitionSurvey {
 
     private final List<String> unreachableNodes;
 
-    /** The placed nodes that respond and have not yet opened their replica. A stored metadata replica opens at once. */
+    /** The placed nodes that respond and have not yet opened their replica. A metadata replica is late only if it is stored, and its directory is being checked. */
     private final List<String> startingNodes;
 
     /** The replica with the longest log among those that can lead. Of equal logs, Raft prefers the first voter's. */
@@ -55,9 +55,8 @@ final class PartitionSurvey {
                 .sorted()
                 .toList();
         this.startingNodes = placedNodes.stream()
-                .filter(name -> partition != ClusterMap.METADATA_PARTITION
-                        && inventories.containsKey(name)
-                        && !replicas.containsKey(name))
+                .filter(name -> inventories.containsKey(name) && !replicas.containsKey(name))
+                .filter(name -> partition != ClusterMap.METADATA_PARTITION || hasStoredLog(name))
                 .toList();
         this.candidate = replicas.values().stream()
                 .filter(Replica::hasState)
@@ -188,10 +187,13 @@ final class PartitionSurvey {
     }
 
     private boolean isStartingWithLog(String nodeName) {
-        return startingNodes.contains(nodeName)
-                && Objects.requireNonNull(inventories.get(nodeName))
-                        .storedPartitions()
-                        .contains(partition);
+        return startingNodes.contains(nodeName) && hasStoredLog(nodeName);
+    }
+
+    private boolean hasStoredLog(String nodeName) {
+        return Objects.requireNonNull(inventories.get(nodeName))
+                .storedPartitions()
+                .contains(partition);
     }
 
     private Stream<Replica> listOpenVoters() {

@@ -35,6 +35,7 @@ public final class MetadataService implements AutoCloseable {
     private static final byte REPLICA_KEY_SUFFIX = 0;
     private static final byte DIRECTORY_KEY_SUFFIX = 1;
     private static final byte STORED_MAP_KEY_SUFFIX = 2;
+    private static final byte ORIGIN_KEY_SUFFIX = 3;
 
     /** The leader keeps its replica this long after it has applied a deletion, so that its followers apply it too. */
     private static final long DELETION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -63,13 +64,15 @@ public final class MetadataService implements AutoCloseable {
     private final byte[] replicaPrefix;
     private final byte[] directoryKey;
     private final StoredMap storedMap;
-    private final Cancellable offerTimer;
+    private final DirectoryOrigin origin;
+    private @Nullable Cancellable offerTimer;
     private Directory directory;
     private @Nullable MetadataReplica replica;
 
     /**
      * Keeps its state under {@code keyPrefix} in {@code store}.
      *
+     * @param hasIdentity false for a data directory that is new or was last used by release 0.1.0
      * @param rebuildDelay how long a node may be silent before its replicas are rebuilt elsewhere
      */
     public MetadataService(
@@ -78,6 +81,7 @@ public final class MetadataService implements AutoCloseable {
             RaftHost host,
             KeyValueStore store,
             byte[] keyPrefix,
+            boolean hasIdentity,
             Duration rebuildDelay) {
         this.runtime = runtime;
         this.config = view.getConfig();
@@ -90,16 +94,41 @@ public final class MetadataService implements AutoCloseable {
         this.storedMap = new StoredMap(store, appendByte(keyPrefix, STORED_MAP_KEY_SUFFIX), config.name());
         byte[] stored = store.get(directoryKey);
         this.directory = stored == null ? new Directory(0, List.of()) : DIRECTORY_CODEC.fromBytes(stored);
+        this.origin = new DirectoryOrigin(
+                runtime,
+                config,
+                store,
+                appendByte(keyPrefix, ORIGIN_KEY_SUFFIX),
+                hasIdentity,
+                () -> directory.replicas().stream().map(NodeInfo::address).toList());
+        if (!origin.needsCheck()) {
+            openService();
+        }
+    }
+
+    /** Runs {@code task} once the data directory may be used; see {@link DirectoryOrigin}. Call it once, when the node accepts calls. */
+    public void runAfterOriginCheck(Runnable task) {
+        if (origin.needsCheck()) {
+            origin.checkOrigin(() -> {
+                openService();
+                task.run();
+            });
+        } else {
+            task.run();
+        }
+    }
+
+    private void openService() {
         view.ignoreExpelledNodes(storedMap.getMap());
         view.addReplicaHints(directory.replicas());
-        if (stored == null && config.metadataVoters().containsKey(config.name())) {
+        if (directory.mapVersion() == 0 && config.metadataVoters().containsKey(config.name())) {
             openReplica(List.copyOf(config.metadataVoters().keySet()));
         } else if (isListed() || host.getStoredGroupIds().contains(ClusterMap.METADATA_PARTITION)) {
             openReplica(List.of());
         }
         view.addListener(this::applyMap);
         registerHandlers(runtime.getRpc());
-        this.offerTimer = runtime.getLoop().scheduleRepeating(OFFER_PERIOD_NANOS, this::offerStoredMap);
+        offerTimer = runtime.getLoop().scheduleRepeating(OFFER_PERIOD_NANOS, this::offerStoredMap);
     }
 
     /** Returns the last confirmed map that the service has stored under {@code keyPrefix}, or the empty one. */
@@ -121,7 +150,9 @@ public final class MetadataService implements AutoCloseable {
 
     @Override
     public void close() {
-        offerTimer.cancel();
+        if (offerTimer != null) {
+            offerTimer.cancel();
+        }
     }
 
     /** Empty metadata replicas know no other node, so they cannot ask for the map. */
