@@ -61,14 +61,15 @@ final class CsvFile implements AutoCloseable {
                     .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                     .build(handler, reader)
                     .iterator();
-            this.header = new CsvHeader(
-                    rows.next(),
-                    options,
-                    EXPORT_FILE_NAME.matcher(path.getFileName().toString()).matches());
+            this.header = new CsvHeader(rows.next(), options, isExportFile(path));
         } catch (IOException | UncheckedIOException | CsvParseException | StratagraphException exception) {
             channel.close();
             throw createError(titleLineCount + 1L, exception);
         }
+    }
+
+    static boolean isExportFile(Path path) {
+        return EXPORT_FILE_NAME.matcher(path.getFileName().toString()).matches();
     }
 
     private BufferedReader openReader() throws IOException {

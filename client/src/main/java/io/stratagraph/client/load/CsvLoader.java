@@ -23,6 +23,8 @@ public final class CsvLoader {
 
     private static final Pattern CSV_FILE_NAME = Pattern.compile("(?i).*\\.[ct]sv(\\.gz|\\.bz2)?");
 
+    private static final Pattern COMPRESSED_FILE_NAME = Pattern.compile("(?i).*\\.(gz|bz2)");
+
     /** Documents and scripts, which may quote the names of system columns. */
     private static final Pattern DOCUMENT_FILE_NAME =
             Pattern.compile("(?i)readme.*|.*\\.(md|rst|html?|json|ya?ml|py|sh|sql|log)");
@@ -125,7 +127,8 @@ public final class CsvLoader {
 
     private boolean mayHoldRows(Path path, Set<String> addedSeries) throws IOException {
         String name = path.getFileName().toString();
-        return Files.size(path) > 0
+        // An empty text file can be a part without rows, but no compressor and no export writes an empty file.
+        return (Files.size(path) > 0 || COMPRESSED_FILE_NAME.matcher(name).matches() || CsvFile.isExportFile(path))
                 && (CSV_FILE_NAME.matcher(name).matches()
                         || addedSeries.contains(getSeriesName(path))
                         || !(DOCUMENT_FILE_NAME.matcher(name).matches() || CsvFile.lacksHeaderLine(path, options)));

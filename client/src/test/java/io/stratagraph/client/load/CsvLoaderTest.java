@@ -460,6 +460,13 @@ class CsvLoaderTest {
         assertThat(loadedRows).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"edges-00002-000.csv.gz", "edges-00002-000.csv", "cards.csv.bz2"})
+    void stopsAtAFileThatIsTruncatedToNothing(String name) throws IOException {
+        Files.createFile(directory.resolve(name));
+        assertThatThrownBy(() -> loadFiles("~id\na\n".getBytes(UTF_8))).hasMessageContaining(name);
+    }
+
     @Test
     void refusesARoundedIdIfTheHeaderIsQuotedToo() throws Exception {
         String csv = "\"~id\",\"city\"\n\"4.11111E+15\",\"Rome\"\n";
