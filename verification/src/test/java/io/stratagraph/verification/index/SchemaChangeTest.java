@@ -11,6 +11,7 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.Timestamps;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
@@ -158,6 +159,24 @@ class SchemaChangeTest {
         startChange(List.of(new SchemaSpec.Index("", KEY, IndexType.STRING, true)));
 
         assertThat(front.beginBackup().schema().indexes()).containsExactly(UNIQUE_INDEX);
+    }
+
+    /** A value of another type fails the build before the plain index is ready, and a duplicate after that. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void failedWideningKeepsUniquenessInPlaceOfAPlainIndex(boolean isDuplicate) {
+        front.applySchema(UNIQUE_INDEX);
+        front.write(transaction -> transaction.addVertex(
+                new VertexRecord(
+                        ElementId.of("other"), "seller", Map.of(KEY, Front.toProperties(isDuplicate ? "value1" : 1))),
+                false));
+
+        assertThat(front.applySchema(new SchemaSpec.Index("", KEY, IndexType.STRING, true), Front.STRING_INDEX))
+                .hasSize(1);
+
+        assertThat(listIndexes()).containsExactly(UNIQUE_INDEX);
+        assertThatThrownBy(() -> front.set(0, "value999")).hasMessageStartingWith("CONSTRAINT_VIOLATION");
+        assertThat(front.find("value999")).containsExactly(999L);
     }
 
     private void startChange(List<SchemaSpec.Index> indexes) {

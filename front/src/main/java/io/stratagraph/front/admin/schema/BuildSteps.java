@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The idempotent steps of building and dropping an index, for {@link IndexActivator} and {@link IndexUpgrader}. */
 final class BuildSteps {
@@ -108,7 +110,10 @@ final class BuildSteps {
                 }));
     }
 
-    /** Also makes the dropping indexes that {@code failed} was to replace ready again. Writes have maintained them throughout. */
+    /**
+     * Also keeps the unique indexes that {@code failed} was to replace, in place of their non-unique successors. A dropping one
+     * becomes ready again, since writes have maintained it throughout.
+     */
     CompletableFuture<?> dropFailedIndex(IndexDefinition failed) {
         return view.getTimestamp()
                 .thenCompose(timestamp -> schemas.updateWithDroppingIndexes((schema, dropping) -> {
@@ -116,13 +121,16 @@ final class BuildSteps {
                     if (!indexes.remove(failed)) {
                         return schema;
                     }
-                    for (IndexDefinition replaced : dropping) {
-                        if (replaced.overlapsUniqueIndex(failed)
-                                && indexes.stream()
-                                        .noneMatch(index -> index.covers(replaced.label(), replaced.property()))) {
-                            indexes.add(replaced.withReadyTimestamp(timestamp));
-                        }
-                    }
+                    Stream.concat(schema.indexes().stream(), dropping.stream())
+                            .filter(replaced -> !replaced.isBuilding() && replaced.overlapsUniqueIndex(failed))
+                            .forEach(replaced -> {
+                                Predicate<IndexDefinition> isVersion =
+                                        index -> index.covers(replaced.label(), replaced.property());
+                                indexes.removeIf(isVersion.and(index -> !index.unique()));
+                                if (indexes.stream().noneMatch(isVersion)) {
+                                    indexes.add(replaced.withReadyTimestamp(timestamp));
+                                }
+                            });
                     return schema.withIndexes(indexes);
                 }));
     }
