@@ -2,9 +2,11 @@ package io.stratagraph.front.load;
 
 import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.front.server.access.Role;
+import io.stratagraph.front.transaction.GraphReader;
 import io.stratagraph.front.transaction.RestoreMarker;
 import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.protocol.backup.RestoreBatch;
 import io.stratagraph.protocol.load.LoadResult;
 import io.stratagraph.runtime.work.RequestContext;
@@ -15,6 +17,8 @@ import java.util.function.BiConsumer;
 
 /** The operator commands of {@link RestoreBatch}. Each is one transaction that reads the {@link RestoreMarker}. */
 public final class RestoreOperations {
+    private static final VertexQuery ANY_VERTEX = new VertexQuery(List.of(), List.of(), true, List.of());
+
     private final TransactionManager transactions;
 
     private RestoreOperations(TransactionManager transactions) {
@@ -46,9 +50,23 @@ public final class RestoreOperations {
                         (body, context) -> operations.endRestore(context, decodeDigest(body))));
     }
 
-    /** The client has found the cluster empty, so an earlier marker protects nothing. */
+    /** The client's own test for emptiness may be arbitrarily old. In an empty cluster, an earlier marker protects nothing. */
     private CompletableFuture<byte[]> beginRestore(RequestContext context, String digest) {
-        return updateMarker(context, (marker, _) -> marker.writeDigest(digest));
+        return transactions.runWrite(context, transaction -> {
+            GraphReader reader = transaction.getReader();
+            RestoreMarker marker = new RestoreMarker(transaction);
+            return marker.readDigest()
+                    .thenCompose(_ -> reader.findVertices(reader.planSearch(ANY_VERTEX), 1))
+                    .thenCompose(page -> page.collectItems(1))
+                    .thenApply(vertices -> {
+                        if (!vertices.isEmpty()) {
+                            throw StratagraphException.invalidRequest(
+                                    "The cluster is no longer empty, so this command restored no element; another restore or a client has written since it started");
+                        }
+                        marker.writeDigest(digest);
+                        return new byte[0];
+                    });
+        });
     }
 
     private CompletableFuture<byte[]> endRestore(RequestContext context, String digest) {
