@@ -6,5 +6,6 @@ Found by an independent model that tested upgrades.
 - **Cause.** A restore creates a vertex in one write, to which the limits of a client's write applied.
 - **Fix.** A batch of one row, which is what a refused batch is split into, is exempt from them, in a restore and in a load. The front
   server now limits created vertices in place of storage, which cannot tell a restore from a client.
-- **Cost.** A load can create a vertex above 16 MiB. An element above the 64 MiB of an operator's request still cannot be restored.
-- **Tests.** `LoadAndRestoreTargetTest.vertexAboveTheWriteLimitComesBackFromItsBackupAndItsExport` and `TransactionSizeTest`.
+- **Cost.** A load can create a vertex above 16 MiB. An operator's request may now have 128 MiB, so an element is bounded by the 120 MiB of a log entry. On real
+  processes, a vertex of 90 MB from 0.1.0 was restored, exported and loaded. One between 120 MiB and the 128 MiB that a backup can read would still be refused; that was not tried.
+- **Tests.** `LoadAndRestoreTargetTest.vertexAboveTheWriteLimitComesBackFromItsBackupAndItsExport`, `HttpRequestReaderTest.admitsTheLargestElementOfARestore` and `TransactionSizeTest`.

@@ -24,8 +24,8 @@ public record AdminOperation(
         String name, Role requiredRole, BiFunction<byte[], RequestContext, CompletableFuture<byte[]>> handler) {
     static final Duration TRANSACTION_TIMEOUT = Duration.ofSeconds(20);
 
-    /** The largest request body. */
-    static final int MAX_REQUEST_BYTES = 64 << 20;
+    /** The largest request body. It holds any element that fits the one message between nodes in which a backup reads it. */
+    static final int MAX_REQUEST_BYTES = 128 << 20;
 
     /** Creates an operation that runs no transaction of its own, or must outlive its client. */
     public AdminOperation(String name, Role requiredRole, Function<byte[], CompletableFuture<byte[]>> handler) {

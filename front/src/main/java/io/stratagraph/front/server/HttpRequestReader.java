@@ -45,6 +45,9 @@ final class HttpRequestReader extends ChannelInboundHandlerAdapter {
     /** A driver reads an error only with its request id, so the refusal of its message waits for the body's start. */
     private static final long REQUEST_ID_TIMEOUT_SECONDS = 1;
 
+    /** For a query. One that is too large but within this limit is refused by its request id. */
+    private static final int MAX_QUERY_BODY_BYTES = 4 * QueryLimits.MAX_REQUEST_BYTES;
+
     private static final int SUFFIX_BYTES = 4 << 10;
 
     private static final ClientError MALFORMED =
@@ -126,8 +129,7 @@ final class HttpRequestReader extends ChannelInboundHandlerAdapter {
     private final class PartialRequest {
         private final ChannelHandlerContext context;
         private final HttpRequest head;
-        private final ByteBuf body =
-                new UnpooledHeapByteBuf(UnpooledByteBufAllocator.DEFAULT, 0, AdminOperation.MAX_REQUEST_BYTES);
+        private final ByteBuf body;
         private final CompletableFuture<Void> bodyEnd = new CompletableFuture<>();
         private @Nullable Login login;
         private @Nullable ClientError refusal;
@@ -138,6 +140,9 @@ final class HttpRequestReader extends ChannelInboundHandlerAdapter {
         PartialRequest(ChannelHandlerContext context, HttpRequest head) {
             this.context = context;
             this.head = head;
+            int maxBodyBytes =
+                    head.uri().startsWith("/admin/") ? AdminOperation.MAX_REQUEST_BYTES : MAX_QUERY_BODY_BYTES;
+            this.body = new UnpooledHeapByteBuf(UnpooledByteBufAllocator.DEFAULT, 0, maxBodyBytes);
         }
 
         void readPart(HttpObject part) {

@@ -81,6 +81,15 @@ class HttpRequestReaderTest {
         assertThat(channel.outboundMessages()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"/admin/restore/load, 120, true", "/admin/restore/load, 129, false", "/gremlin, 65, false"})
+    void admitsTheLargestElementOfARestore(String path, int mebibyteCount, boolean isAdmitted) {
+        openConnection(null);
+        ReceivedRequest refused = sendText("POST %s HTTP/1.1\r\nContent-Length: %d\r\nExpect: 100-continue\r\n\r\n"
+                .formatted(path, mebibyteCount << 20));
+        assertThat(refused == null).isEqualTo(isAdmitted);
+    }
+
     @Test
     void keepsOnlyTheStartOfARefusedDriverMessageAndReadsTheNextRequest() {
         openConnection(authenticator);
