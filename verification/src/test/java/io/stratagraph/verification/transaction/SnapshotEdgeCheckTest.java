@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A snapshot write checks edges with filters that storage does not evaluate, and adds an edge after a concurrent write has added one. */
 class SnapshotEdgeCheckTest {
@@ -62,5 +63,20 @@ class SnapshotEdgeCheckTest {
         runner.commitWrites(other -> other.addEdge(ScriptRunner.createEdge(2, 0, 5)));
 
         assertThat(runner.front.tryCommit(transaction)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void refusesTheSecondUpsertWhoseEqualityTestFollowsALimit() {
+        String script = "g.with('isolation', 'snapshot').V(0)"
+                + ".not(inE('paid').order().by('time', desc).limit(10).has('reference', 'r'))"
+                + ".addE('paid').from(V(1)).property('time', 5).property('reference', 'r')";
+        List<GraphTransaction> upserts = List.of(runner.front.beginTransaction(), runner.front.beginTransaction());
+        for (GraphTransaction upsert : upserts) {
+            upsert.setIsolation(Isolation.SNAPSHOT);
+            runner.front.run(() -> runner.startScript(upsert, script));
+        }
+
+        assertThat(upserts.stream().map(runner.front::tryCommit)).containsExactly(true, false);
     }
 }
