@@ -7,7 +7,7 @@ of results and errors. It classified each shrunk report by reading it. The host 
 | --- | --- | --- |
 | Against TinkerGraph: reads, untyped reads, side effects, writes | 23,454 compared, 36 reports | 3,388 compared, 2 reports |
 | Executor against fallback | 7,268 compared, 41 reports | 6,756 compared, 14 reports, part of them before the fix of `inject()` |
-| Searches with and without an index, also in writes | 586 compared, no report | Not run again |
+| Searches with and without an index, also in writes | 586 compared, no report | 163 compared, no report |
 | Read validation | 672 pairs, no report | Not run again |
 
 Fixed: [options and duplicates](bug-fuzz-6-order-of-options-and-duplicates.md), [label histories and items](bug-fuzz-7-label-history-and-null-items.md),
@@ -30,3 +30,7 @@ result (5), `match()` and `inject()` in a condition keep state between inputs (2
 
 Of 1,781 handwritten and random reads, 7 that 0.2.0 answered are now refused. All were written to provoke
 [that refusal](bug-leads-4-traversal-as-compared-value.md), and 0.2.0 had compared with a traversal object, a constant or a list of ids.
+
+## Differential test
+
+After the fixes, seeds 7001 to 7012 with 63 reads per round ran 101,940 queries without a difference.
