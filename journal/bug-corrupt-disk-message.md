@@ -15,4 +15,5 @@ throw before the first was visible, and the start then ended as an "unexpected e
 **Cost.** None.
 
 **Tests.** `NodeExitTest.namesACorruptFileInItsLastMessage`, which failed before. `NodeMainTest.logsNothingAfterTheCauseOfItsExit`
-and `ProcessRuntimeTest.failureIsVisibleToEveryThreadThatReportsOne`.
+fails without the filter. `ProcessRuntimeTest.failureIsVisibleToEveryThreadThatReportsOne` also passed without the lock, so that race is only argued.
+The original stack trace was not reproduced; the scenario passed once after the fix.

@@ -25,5 +25,5 @@ of these options gives up that promise, so none was built:
 
 **Cost.** A front server now locks and writes its `--data-directory`, so it cannot share one. One synced write per change of a decommission.
 
-**Tests.** `restartedFrontServerIgnoresADecommissionedMajority` in `DataLossConsentTest` and `MajorityLossTest`, which fail without the file.
+**Tests.** `restartedFrontServerIgnoresADecommissionedMajority` in `DataLossConsentTest`, which fails without the file, and on real processes in `MajorityLossTest`.
 `front_follows_decommissioned_nodes.py` shows the open case, and passes with `--keep-directory`.
