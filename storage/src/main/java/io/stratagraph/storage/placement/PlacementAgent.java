@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * Carries out placement on one storage node: steers the groups that it leads towards the cluster map, waives the votes
  * of lost nodes, reports its replicas, and hands off leadership before the node stops.
  *
- * <p>Each step is chosen under a map that was fetched after the node became leader, so no leader undoes the work of an
+ * <p>Each step but the transfer from a slow node is chosen under a map that was fetched after the node became leader, so no leader undoes the work of an
  * earlier one that had a newer map.
  */
 public final class PlacementAgent implements AutoCloseable {
@@ -211,8 +211,13 @@ public final class PlacementAgent implements AutoCloseable {
     private void runStep(RaftGroup group, GroupState state) {
         long term = group.getTerm();
         state.isStepRunning = true;
-        view.getTimestamp()
-                .thenCompose(ignored -> findStep(group)
+        // Leaving a slow leader undoes nothing, and each round trip on its link delays the partition's requests
+        // further.
+        boolean leavesSlowLeader =
+                isSlow() && createReconciler(group).findMembershipStep().isEmpty();
+        CompletableFuture<?> mapFetch =
+                leavesSlowLeader ? CompletableFuture.completedFuture(null) : view.getTimestamp();
+        mapFetch.thenCompose(ignored -> findStep(group)
                         .filter(step -> group.getTerm() == term)
                         .map(step -> probeNextLeader(step.nextLeader())
                                 .handle((_, error) -> recordProbe(group, state, error))

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -140,11 +141,15 @@ public final class PlacementController {
         Map<String, SlowNodeDetector.Sample> samples = new HashMap<>();
         for (NodeReport report : reports) {
             String name = report.node().name();
-            NodeStatus status = report.findStatus();
-            if (status != null && report.isUp() && report.node().role() == NodeRole.STORAGE) {
-                long roundTripMillis = Medians.computeMedian(links.getOrDefault(name, Map.of()).values().stream()
-                        .filter(PeerLink::isWorking)
-                        .mapToLong(PeerLink::roundTripMillis));
+            List<PeerLink> workingLinks = links.getOrDefault(name, Map.of()).values().stream()
+                    .filter(PeerLink::isWorking)
+                    .toList();
+            // A node behind a slow link takes seconds to find a new metadata leader. Its peers report its delay sooner.
+            boolean isReached = report.isUp() || (report.heartbeat() == null && !workingLinks.isEmpty());
+            if (isReached && report.node().role() == NodeRole.STORAGE) {
+                NodeStatus status = Objects.requireNonNullElse(report.findStatus(), NodeStatus.of(false));
+                long roundTripMillis =
+                        Medians.computeMedian(workingLinks.stream().mapToLong(PeerLink::roundTripMillis));
                 samples.put(
                         name,
                         new SlowNodeDetector.Sample(

@@ -40,6 +40,9 @@ final class SlowNodeDetector {
 
     private static final int MAX_RECOVERY_DOUBLINGS = 4;
 
+    /** A delay that follows a partition appears at its next leader within this long after the last one was marked as slow. */
+    private static final int INHERITANCE_TICKS = 40;
+
     /** {@code roundTripMillis} is the median over the node's observers. */
     record Sample(long roundTripMillis, long syncMillis, long queueMillis, long requestRate) {
         /** A queue counts only on a node that serves few requests. Moving the leaders of a busy one would overload others. */
@@ -54,12 +57,20 @@ final class SlowNodeDetector {
         int slowTicks;
         long normalTicks;
         int recoveryCount;
+
+        /** The last tick that began with {@code slowTicks == 0}. */
+        long onsetTick;
+
+        /** A delay that begins before this tick may have come with this node's leaderships. 0 if this detector never marked it. */
+        long inheritanceEndTick;
     }
 
     private final Map<String, NodeState> states = new HashMap<>();
+    private long tickCount;
 
     /** Advances by one tick and returns the slow nodes. {@code samples} has the storage nodes that are up. */
     List<String> updateSlowNodes(ClusterMap map, Map<String, Sample> samples) {
+        tickCount++;
         Sample limit = new Sample(
                 ROUND_TRIP_MARGIN_MILLIS + ROUND_TRIP_MEDIAN_MULTIPLE * computeMedian(samples, Sample::roundTripMillis),
                 SYNC_MARGIN_MILLIS + SYNC_MEDIAN_MULTIPLE * computeMedian(samples, Sample::syncMillis),
@@ -76,6 +87,9 @@ final class SlowNodeDetector {
                 continue;
             }
             NodeState state = states.computeIfAbsent(name, _ -> new NodeState());
+            if (state.slowTicks == 0) {
+                state.onsetTick = tickCount;
+            }
             boolean exceedsLimit = sample.exceeds(limit);
             state.slowTicks = exceedsLimit
                     ? Math.min(state.slowTicks + 1, DETECTION_TICKS)
@@ -84,9 +98,10 @@ final class SlowNodeDetector {
             if (state.slowTicks == DETECTION_TICKS
                     && !slowNames.contains(name)
                     && slowNames.size() < maxSlowCount
-                    && !hasInheritedLoad(map, name, sample, limit)) {
+                    && !hasInheritedLoad(map, name, state.onsetTick, sample, limit)) {
                 LOG.warn("Moving leadership off node={}: it has {}, and the limit is {}", name, sample, limit);
                 slowNames.add(name);
+                state.inheritanceEndTick = tickCount + INHERITANCE_TICKS;
             } else if (state.normalTicks >= (RECOVERY_TICKS << state.recoveryCount) && slowNames.remove(name)) {
                 LOG.info("node={} may lead again: it has {}", name, sample);
                 state.recoveryCount = Math.min(state.recoveryCount + 1, MAX_RECOVERY_DOUBLINGS);
@@ -96,17 +111,18 @@ final class SlowNodeDetector {
     }
 
     /**
-     * Returns whether the node shares a partition with a slow node that has been normal since it lost that leadership. The delay has
+     * Returns whether the node's delay began when a slow node, which is normal now, gave up a partition that they share. The delay has
      * then followed the partition, and would follow it to a third node. A slow disk is no such effect.
      */
-    private boolean hasInheritedLoad(ClusterMap map, String nodeName, Sample sample, Sample limit) {
+    private boolean hasInheritedLoad(ClusterMap map, String nodeName, long onsetTick, Sample sample, Sample limit) {
         return sample.syncMillis <= limit.syncMillis
                 && map.partitions().stream()
                         .filter(placement -> placement.replicas().contains(nodeName))
                         .map(placement -> placement.listTargets().getFirst())
                         .filter(map.slowNodes()::contains)
                         .map(states::get)
-                        .anyMatch(state -> state != null && state.slowTicks == 0);
+                        .anyMatch(
+                                state -> state != null && state.slowTicks == 0 && onsetTick < state.inheritanceEndTick);
     }
 
     private static long computeMedian(Map<String, Sample> samples, ToLongFunction<Sample> metric) {

@@ -65,16 +65,28 @@ class SlowNodeDetectorTest {
     @ParameterizedTest
     @CsvSource({"b, b, false", "a, b, true", "e, e, true"})
     void ignoresDelayThatFollowsAPartition(String firstName, String secondName, boolean isSlow) {
-        names = List.of("a", "b", "c", "d", "e");
-        List<String> replicas = List.of("a", "b", "c");
-        map = map.withNode(new NodeInfo("e", NodeRole.STORAGE, ADDRESS, ADDRESS, ""))
-                .withSlots(SlotTable.divideEvenly(1))
-                .withPlacements(
-                        map.metadata(), List.of(new PartitionPlacement(0, replicas, replicas, List.of())), List.of());
+        placePartitionOnThreeOfFiveNodes();
         runForSeconds(5, "a");
 
         assertThat(runForSeconds(10, firstName, secondName).contains(secondName))
                 .isEqualTo(isSlow);
+    }
+
+    @Test
+    void detectsALaterDelayBesideANodeThatIsNormalAgain() {
+        placePartitionOnThreeOfFiveNodes();
+        runForSeconds(5, "a");
+        runForSeconds(10);
+
+        assertThat(runForSeconds(4, "b")).containsExactly("a", "b");
+    }
+
+    @Test
+    void detectsADelayBesideANodeThatAnEarlierLeaderMarked() {
+        placePartitionOnThreeOfFiveNodes();
+        map = map.withSlowNodes(List.of("a"));
+
+        assertThat(runForSeconds(4, "b")).containsExactly("a", "b");
     }
 
     @Test
@@ -90,6 +102,15 @@ class SlowNodeDetectorTest {
             assertThat(runForSeconds(recoverySeconds - 1)).containsExactly("a");
             assertThat(runForSeconds(1)).isEmpty();
         }
+    }
+
+    private void placePartitionOnThreeOfFiveNodes() {
+        names = List.of("a", "b", "c", "d", "e");
+        List<String> replicas = List.of("a", "b", "c");
+        map = map.withNode(new NodeInfo("e", NodeRole.STORAGE, ADDRESS, ADDRESS, ""))
+                .withSlots(SlotTable.divideEvenly(1))
+                .withPlacements(
+                        map.metadata(), List.of(new PartitionPlacement(0, replicas, replicas, List.of())), List.of());
     }
 
     private List<String> runForSeconds(int seconds, String... delayedNames) {

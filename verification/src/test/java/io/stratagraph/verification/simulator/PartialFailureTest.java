@@ -75,14 +75,7 @@ class PartialFailureTest {
     @ValueSource(booleans = {true, false})
     void movesLeadershipOffNodeWithDelayedPackets(boolean leadsMetadata) {
         SimulatedNode victim = getMachine(leadsMetadata ? getStatus().metadataLeader() : "storage5");
-        Cancellable delay = simulation.getNetwork().addInterceptor(message -> {
-            boolean isDelayed =
-                    message.getSource().equals(victim) && !message.getTarget().equals(victim);
-            if (isDelayed) {
-                simulation.schedule(TimeUnit.MILLISECONDS.toNanos(420), message::deliver);
-            }
-            return isDelayed;
-        });
+        Cancellable delay = delayOutboundMessages(victim, 420);
 
         assertLeadsNothingUntilRepair(victim.getName(), delay::cancel);
     }
@@ -110,6 +103,16 @@ class PartialFailureTest {
                 .noneMatch(RaftGroup::isLeader);
         runForSeconds(2);
         assertProgress();
+    }
+
+    @Test
+    void marksASlowNodeBeforeItsFirstHeartbeatReachesANewMetadataLeader() {
+        String name = getStatus().metadataLeader();
+        delayOutboundMessages(getMachine(name), 600);
+
+        runForSeconds(7);
+
+        assertThat(front.view().getMap().slowNodes()).containsExactly(name);
     }
 
     @Test
@@ -273,6 +276,17 @@ class PartialFailureTest {
         getMachine("index1").resume();
 
         assertThat(simulation.await(result).featureVersion()).isEqualTo(FeatureVersion.LATEST.getNumber());
+    }
+
+    private Cancellable delayOutboundMessages(SimulatedNode victim, long delayMillis) {
+        return simulation.getNetwork().addInterceptor(message -> {
+            boolean isDelayed =
+                    message.getSource().equals(victim) && !message.getTarget().equals(victim);
+            if (isDelayed) {
+                simulation.schedule(TimeUnit.MILLISECONDS.toNanos(delayMillis), message::deliver);
+            }
+            return isDelayed;
+        });
     }
 
     private void assertLeadsNothingUntilRepair(String name, Runnable repair) {
