@@ -8,6 +8,8 @@ import io.stratagraph.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A process that restarts without a reboot continues its incarnation, if and only if its disk is current. */
 class RestartRecordTest {
@@ -38,6 +40,23 @@ class RestartRecordTest {
             assertThat(cluster.findLeader(0)).isPresent();
             assertThat(member.getGroup(0).hasRejoined()).isTrue();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2000, 2100, 2200, 2300, 2400, 2500})
+    void replicaThatKeptRunningWinsTheFirstElectionAfterARestart(int downMillis) {
+        third.node.crash();
+        cluster.replicateCommands(0, 10, 10);
+        simulation.runFor(Duration.ofSeconds(1));
+        long term = leader.getGroup(0).getTerm();
+        leader.node.kill();
+        simulation.runFor(Duration.ofMillis(downMillis));
+
+        leader.start();
+        simulation.runFor(Duration.ofMillis(250));
+
+        assertThat(cluster.findLeader(0)).contains(follower);
+        assertThat(follower.getGroup(0).getTerm()).isEqualTo(term + 1);
     }
 
     @Test

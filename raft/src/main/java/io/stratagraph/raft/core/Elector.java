@@ -112,6 +112,12 @@ final class Elector {
         }
     }
 
+    void delayFirstCampaign() {
+        if (replica.getConfiguration().voters().size() > 1) {
+            campaignTick += Timing.RESUME_DELAY_TICKS;
+        }
+    }
+
     void repeatPreVote() {
         if (election != null && election.isPreVote()) {
             campaignTick = currentTick + 1;
@@ -246,7 +252,9 @@ final class Elector {
     private void sendPreVote() {
         hasLeaderContact = false;
         lastContact = null;
-        preVoteAttemptCount = Math.min(preVoteAttemptCount + 1, Timing.MAX_PRE_VOTE_RETRY_TICKS);
+        preVoteAttemptCount = Math.min(
+                preVoteAttemptCount + 1,
+                replica.isActive() ? Timing.MAX_ACTIVE_PRE_VOTE_RETRY_TICKS : Timing.MAX_PRE_VOTE_RETRY_TICKS);
         campaignTick = currentTick + preVoteAttemptCount + effects.getRandomInt(2);
         startPreVote(
                 election != null && election.isPreVote()

@@ -109,6 +109,7 @@ public final class Replica {
         if (record.canResumeWith(name, log)) {
             incarnation = record.incarnation();
             isResuming = true;
+            elector.delayFirstCampaign();
             setActivationIndex(record.activationIndex(), "its disk matches the restart record");
         } else {
             LOG.warn(

@@ -28,6 +28,12 @@ public final class Timing {
 
     static final int MAX_PRE_VOTE_RETRY_TICKS = 10;
 
+    /** An active replica needs only one more voter, which may return at any moment. */
+    static final int MAX_ACTIVE_PRE_VOTE_RETRY_TICKS = 3;
+
+    /** A resumed replica waits this much longer for its first campaign, so that a voter with compiled code and a filled cache wins. */
+    static final int RESUME_DELAY_TICKS = MAX_ACTIVE_PRE_VOTE_RETRY_TICKS + 2;
+
     /** A voter that has sent nothing for this long can be waived. */
     static final int SILENT_VOTER_TICKS = 3 * MAX_PRE_VOTE_RETRY_TICKS;
 
