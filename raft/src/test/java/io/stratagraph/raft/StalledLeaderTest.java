@@ -71,6 +71,20 @@ class StalledLeaderTest {
         assertCommitsInItsTerm();
     }
 
+    @Test
+    void replacesAStalledLeaderWhoseNodeKeepsSendingLargeFramesOfOtherGroups() {
+        leader.node.pause();
+
+        for (int count = 0; count < 10; count++) {
+            cluster.members.stream()
+                    .skip(1)
+                    .forEach(member -> member.node.receiveSlowly(leader.node, Duration.ofMillis(300)));
+            simulation.runFor(Duration.ofMillis(299));
+        }
+
+        assertReplacedWithin(Duration.ZERO);
+    }
+
     private void assertCommitsInItsTerm() {
         long term = leader.getGroup(0).getTerm();
         cluster.replicateCommands(0, 2, 10);

@@ -70,6 +70,9 @@ public interface Rpc {
     /** Returns whether a frame is arriving slowly on an inbound connection. Its sender runs, but its later messages are delayed. */
     boolean isRequestInTransit(long connectionId);
 
+    /** Returns when the last frame of an inbound connection was sent, on the sender's clock. Only differences have a meaning. */
+    int getLastSendTimeMicros(long connectionId);
+
     /** Like {@link #isRequestInTransit}, for the responses to the short calls to {@code address}. */
     boolean isResponseInTransit(NodeAddress address);
 

@@ -41,6 +41,7 @@ public final class SimulatedNode {
     private long maxSyncNanos = 2_000_000;
     private long diskCapacityBytes = Long.MAX_VALUE;
     private int slowSenderCount;
+    private long slowReceiveStartNanos;
     private Duration wallClockError = Duration.ZERO;
 
     SimulatedNode(Simulation simulation, NodeAddress address, SplittableRandom random) {
@@ -159,11 +160,16 @@ public final class SimulatedNode {
                         && message.getTarget().equals(this)
                         && delayed.add(message));
         slowSenderCount++;
+        slowReceiveStartNanos = simulation.getScheduler().getNanos();
         simulation.schedule(duration.toNanos(), () -> {
             slowSenderCount--;
             interception.cancel();
             delayed.forEach(SimulatedMessage::deliver);
         });
+    }
+
+    long getSlowReceiveStartNanos() {
+        return slowReceiveStartNanos;
     }
 
     boolean isReceivingSlowly() {

@@ -126,6 +126,11 @@ final class SimulatedRpc implements Rpc {
     }
 
     @Override
+    public int getLastSendTimeMicros(long connectionId) {
+        return (int) TimeUnit.NANOSECONDS.toMicros(node.getSlowReceiveStartNanos());
+    }
+
+    @Override
     public boolean isResponseInTransit(NodeAddress address) {
         return node.isReceivingSlowly();
     }

@@ -277,9 +277,9 @@ public final class DefaultRaftHost implements RaftHost {
         tickCount++;
         transport.tick();
         stallMonitor.onTick(tickCount, loop.getNanos());
-        List<String> sendersInTransit = transport.listSendersInTransit();
+        transport.forEachSenderInTransit((sender, sendTimeMicros) ->
+                groups.values().forEach(group -> group.onMessageInTransit(sender, sendTimeMicros)));
         for (HostedGroup group : List.copyOf(groups.values())) {
-            sendersInTransit.forEach(group.getReplica()::onMessageInTransit);
             group.tick(tickCount % Timing.HEARTBEAT_TICKS == 0);
         }
         boolean isCheckpointTick = tickCount % CHECKPOINT_REQUEST_TICKS == 0;

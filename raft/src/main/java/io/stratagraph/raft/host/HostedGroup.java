@@ -34,6 +34,9 @@ import org.slf4j.LoggerFactory;
 final class HostedGroup implements RaftGroup, ReplicaEffects {
     private static final Logger LOGGER = LoggerFactory.getLogger(HostedGroup.class);
 
+    /** A node that runs a group sends each of its peers several messages in this time. */
+    private static final int MAX_SENDER_SILENCE_MICROS = 1_000_000;
+
     private final DefaultRaftHost host;
     private final NodeRuntime runtime;
     private final GroupLog log;
@@ -44,6 +47,9 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
 
     /** By node name, the {@link StallMonitor#getStallTicks} of the loop that runs the group there. */
     private final Map<String, Integer> peerStallTicks = new HashMap<>();
+
+    /** By node name, the send time of its first slow frame since its last message for this group. */
+    private final Map<String, Integer> silenceStartMicros = new HashMap<>();
 
     /** Set between {@code onLeaderReady} and {@code onStepDown}. */
     private @Nullable Leadership leadership;
@@ -310,9 +316,21 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
 
     void receive(String sender, int senderStallTicks, Message message) {
         peerStallTicks.put(sender, senderStallTicks);
+        silenceStartMicros.remove(sender);
         replica.receive(sender, message);
         endOutdatedLeadership();
         advanceCommitIndex();
+    }
+
+    /**
+     * Counts a slow frame as contact, since a message for this group may be behind it. That ends when the frames that have arrived
+     * show, on the sender's clock, that it sends only for other groups.
+     */
+    void onMessageInTransit(String sender, int sendTimeMicros) {
+        int silenceMicros = sendTimeMicros - silenceStartMicros.computeIfAbsent(sender, _ -> sendTimeMicros);
+        if (silenceMicros >= 0 && silenceMicros < MAX_SENDER_SILENCE_MICROS) {
+            replica.onMessageInTransit(sender);
+        }
     }
 
     void sendEntries(String receiver) {

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the messages of all groups of a loop, and tracks what is known about each node. */
@@ -109,12 +110,13 @@ final class PeerTransport {
         return senders.stream().map(peer -> peer.name).toList();
     }
 
-    /** Returns the nodes from which a frame is arriving slowly. */
-    List<String> listSendersInTransit() {
-        return peers.values().stream()
-                .filter(peer -> rpc.isRequestInTransit(peer.inboundConnectionId))
-                .map(peer -> peer.name)
-                .toList();
+    /** Passes each node from which a frame is arriving slowly to {@code action}, with its {@link Rpc#getLastSendTimeMicros}. */
+    void forEachSenderInTransit(ObjIntConsumer<String> action) {
+        for (Peer peer : peers.values()) {
+            if (rpc.isRequestInTransit(peer.inboundConnectionId)) {
+                action.accept(peer.name, rpc.getLastSendTimeMicros(peer.inboundConnectionId));
+            }
+        }
     }
 
     /** Forgets that nodes reported {@code closedAddress}, since they may return at another one. */

@@ -28,6 +28,7 @@ final class InboundConnection extends Connection {
 
     private volatile long peerIntervalNanos;
     private volatile long lastReceiveNanos;
+    private volatile int lastSendTimeMicros;
 
     /** That of the request frame whose responses are being sent. Loops race for it, which at worst loses a sample. */
     private volatile int echoedSendTimeMicros = NO_SEND_TIME;
@@ -63,6 +64,7 @@ final class InboundConnection extends Connection {
     void onFrame(ByteReader messages, long newPeerIntervalNanos, int sendTimeMicros) {
         long nowNanos = socketLoop.getNanos();
         lastReceiveNanos = nowNanos;
+        lastSendTimeMicros = sendTimeMicros;
         peerIntervalNanos = newPeerIntervalNanos;
         List<Envelopes.Request> requests = new ArrayList<>();
         while (messages.hasRemaining()) {
@@ -96,6 +98,10 @@ final class InboundConnection extends Connection {
     @Override
     void onClosed(String reason) {
         transport.onInboundClosed(connectionId);
+    }
+
+    int getLastSendTimeMicros() {
+        return lastSendTimeMicros;
     }
 
     private void finishFrame(NettyLoop currentLoop, int byteCount, int sendTimeMicros) {

@@ -122,6 +122,11 @@ public final class NettyRpc implements Rpc {
     }
 
     @Override
+    public int getLastSendTimeMicros(long connectionId) {
+        return transport.getLastSendTimeMicros(connectionId);
+    }
+
+    @Override
     public boolean isResponseInTransit(NodeAddress address) {
         return transport.isResponseInTransit(address);
     }

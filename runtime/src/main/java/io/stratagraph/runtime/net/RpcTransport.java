@@ -145,6 +145,11 @@ public final class RpcTransport implements AutoCloseable {
         return isFrameInTransit(inbound.get(connectionId));
     }
 
+    int getLastSendTimeMicros(long connectionId) {
+        InboundConnection connection = inbound.get(connectionId);
+        return connection == null ? 0 : connection.getLastSendTimeMicros();
+    }
+
     boolean isResponseInTransit(NodeAddress address) {
         return isFrameInTransit(outbound.get(new Destination(address, ConnectionKind.DATA)));
     }
