@@ -31,10 +31,18 @@ public class CongestionWindow {
     }
 
     public void recordQueueDelay(long delayNanos, long nowNanos) {
+        recordQueueDelay(delayNanos, limit, nowNanos);
+    }
+
+    /** Halves {@code usedCount} instead of a higher limit, which would take many intervals to have any effect. */
+    public void recordQueueDelay(long delayNanos, int usedCount, long nowNanos) {
         intervalMinDelayNanos = Math.min(intervalMinDelayNanos, delayNanos);
         if (nowNanos - intervalStartNanos >= INTERVAL_NANOS) {
             standingDelayNanos = intervalMinDelayNanos;
-            limit = Math.clamp(standingDelayNanos > targetDelayNanos ? limit / 2 : limit * 2L, minLimit, maxLimit);
+            limit = Math.clamp(
+                    standingDelayNanos > targetDelayNanos ? Math.min(limit, usedCount) / 2 : limit * 2L,
+                    minLimit,
+                    maxLimit);
             intervalStartNanos = nowNanos;
             intervalMinDelayNanos = delayNanos;
         }

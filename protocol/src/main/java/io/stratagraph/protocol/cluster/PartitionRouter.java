@@ -5,6 +5,7 @@ import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.RpcMethod;
+import io.stratagraph.runtime.work.WorkClass;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -216,15 +217,18 @@ public final class PartitionRouter {
                                         routes.get(partition).listUnreachableNodes())));
                 return;
             }
-            long timeoutNanos = attemptTimeoutNanos + getLinkDelayNanos(partition, nodeName);
-            callReplica(partition, nodeName, method, request, Math.min(timeoutNanos, remainingNanos))
-                    .whenComplete((response, error) -> {
-                        if (error == null) {
-                            onResponse(nodeName, response);
-                        } else {
-                            onError(nodeName, Futures.unwrap(error));
-                        }
-                    });
+            long timeoutNanos = Math.min(attemptTimeoutNanos + getLinkDelayNanos(partition, nodeName), remainingNanos);
+            ReplicaMonitor monitor = routes.get(partition).getMonitor(nodeName);
+            CompletableFuture<R> attempt = method.workClass() == WorkClass.COMMIT && !monitor.isUnreachable()
+                    ? monitor.callInOrder(method, request, timeoutNanos, remainingNanos)
+                    : callReplica(partition, nodeName, method, request, timeoutNanos);
+            attempt.whenComplete((response, error) -> {
+                if (error == null) {
+                    onResponse(nodeName, response);
+                } else {
+                    onError(nodeName, Futures.unwrap(error));
+                }
+            });
         }
 
         private void onResponse(String nodeName, R response) {

@@ -1,9 +1,11 @@
 package io.stratagraph.protocol.cluster;
 
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.RpcException;
+import io.stratagraph.runtime.RpcMethod;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,14 @@ public final class ReplicaMonitor {
     private long silentTickCount;
     private long probeRoundTripNanos;
     private boolean isUnreachable;
+
+    /** Numbers the probes and the {@link OrderedCall}s, which the replica starts in that order. */
+    private long lastSentNumber;
+
+    /** {@code highestAnsweredNumber <= lastSentNumber}. */
+    private long highestAnsweredNumber;
+
+    private long lastProbeNumber;
 
     ReplicaMonitor(NodeRuntime runtime, ClusterView view, int partition, String nodeName) {
         this.runtime = runtime;
@@ -93,6 +103,18 @@ public final class ReplicaMonitor {
         }
     }
 
+    /**
+     * Calls a method of the commit class. The call outlasts {@code timeoutNanos}, up to {@code maxTimeoutNanos}, while it is evidently
+     * queued: the replica is reachable, and has answered nothing that was sent later. A copy would only lengthen that queue.
+     */
+    <Q, R> CompletableFuture<R> callInOrder(
+            RpcMethod<Q, R> method, Q request, long timeoutNanos, long maxTimeoutNanos) {
+        beginCall();
+        OrderedCall<R> call = new OrderedCall<>(
+                method, runtime.getRpc().call(getAddress(), method, request, maxTimeoutNanos), timeoutNanos);
+        return call.response.whenComplete((_, error) -> call.finishCall(error));
+    }
+
     boolean hasOpenCalls() {
         return openCallCount > 0;
     }
@@ -119,6 +141,8 @@ public final class ReplicaMonitor {
     /** Sends a probe, and returns its round trip plus the delay that it reports, or the probe's timeout if it fails. */
     CompletableFuture<Long> measureLatency() {
         long startNanos = runtime.getLoop().getNanos();
+        long number = ++lastSentNumber;
+        lastProbeNumber = number;
         return runtime.getRpc()
                 .call(getAddress(), RoutingMethods.PROBE, partition, PROBE_TIMEOUT_NANOS)
                 .handle((delayMicros, error) -> {
@@ -126,6 +150,7 @@ public final class ReplicaMonitor {
                     if (error != null) {
                         return PROBE_TIMEOUT_NANOS;
                     }
+                    highestAnsweredNumber = Math.max(highestAnsweredNumber, number);
                     long roundTripNanos = runtime.getLoop().getNanos() - startNanos;
                     probeRoundTripNanos = Math.min(roundTripNanos, PROBE_TIMEOUT_NANOS);
                     return roundTripNanos + TimeUnit.MICROSECONDS.toNanos(delayMicros);
@@ -144,6 +169,47 @@ public final class ReplicaMonitor {
         if (!isUnreachable) {
             isUnreachable = true;
             LOG.info("The replica of partition={} on node={} is unreachable: {}", partition, nodeName, cause);
+        }
+    }
+
+    private final class OrderedCall<R> {
+        final CompletableFuture<R> response = new CompletableFuture<>();
+        private final long number = ++lastSentNumber;
+        private final long startNanos = runtime.getLoop().getNanos();
+        private final RpcMethod<?, R> method;
+        private final CompletableFuture<R> transportCall;
+        private Cancellable timer;
+
+        OrderedCall(RpcMethod<?, R> method, CompletableFuture<R> transportCall, long timeoutNanos) {
+            this.method = method;
+            this.transportCall = transportCall;
+            this.timer = runtime.getLoop().schedule(timeoutNanos, this::expireUnlessQueued);
+            transportCall.whenComplete((result, error) -> {
+                if (error == null) {
+                    highestAnsweredNumber = Math.max(highestAnsweredNumber, number);
+                    response.complete(result);
+                } else {
+                    response.completeExceptionally(error);
+                }
+            });
+        }
+
+        void finishCall(@Nullable Throwable error) {
+            timer.cancel();
+            transportCall.cancel(false);
+            endCall(error);
+        }
+
+        private void expireUnlessQueued() {
+            if (!isUnreachable && highestAnsweredNumber < number) {
+                if (lastProbeNumber < number) {
+                    measureLatency();
+                }
+                timer = runtime.getLoop().schedule(TICK_NANOS, this::expireUnlessQueued);
+            } else {
+                response.completeExceptionally(RpcException.createTimeout(
+                        method, getAddress(), runtime.getLoop().getNanos() - startNanos));
+            }
         }
     }
 }

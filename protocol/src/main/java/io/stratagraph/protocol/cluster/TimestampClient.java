@@ -12,9 +12,11 @@ import io.stratagraph.runtime.Rpc;
 import io.stratagraph.runtime.RpcMethod;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +38,12 @@ final class TimestampClient {
 
     /** With one, a round starts with each frame, even if a round trip takes many intervals. */
     private static final int MAX_PACED_ROUND_COUNT = 32;
+
+    /** After a round that took this much longer than the shortest, unpaced rounds run one at a time, which relieves the leader. */
+    private static final long MAX_QUEUE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** A follower with this many late calls is left out of first attempts. Nothing else would limit its queue. */
+    private static final int MAX_LATE_CALL_COUNT = 8;
 
     private static final long MIN_ROUND_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
     private static final long MAX_ROUND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -61,6 +69,13 @@ final class TimestampClient {
 
     private @Nullable NodeAddress relayAddress;
     private long lastRoundNanos;
+
+    /** The duration of the shortest round with {@code leaderName}. */
+    private long minRoundNanos;
+
+    /** By replica, the open calls of rounds that were accepted without it. */
+    private final Map<String, Integer> lateCallCounts = new HashMap<>();
+
     private boolean hasLastRoundFailed;
 
     private @Nullable String leaderName;
@@ -138,6 +153,9 @@ final class TimestampClient {
     }
 
     private int getMaxRoundCount() {
+        if (lastRoundNanos - minRoundNanos > MAX_QUEUE_DELAY_NANOS && rpc.getSendIntervalNanos() == 0) {
+            return 1;
+        }
         return rpc.getSendIntervalNanos() == 0 || hasLastRoundFailed ? MAX_UNPACED_ROUND_COUNT : MAX_PACED_ROUND_COUNT;
     }
 
@@ -147,6 +165,10 @@ final class TimestampClient {
         startScheduled = false;
         batchesInFlight++;
         new Round(batch).start();
+    }
+
+    private void endLateCall(String nodeName) {
+        lateCallCounts.computeIfPresent(nodeName, (_, count) -> count > 1 ? count - 1 : null);
     }
 
     private void finishBatch() {
@@ -185,7 +207,10 @@ final class TimestampClient {
         private final List<String> unreachedNames = new ArrayList<>(5);
         private final long startNanos = loop.getNanos();
         private boolean hasForwardedReply;
-        private int outstandingCount;
+
+        /** One element per open call. */
+        private final List<String> outstandingNames = new ArrayList<>(5);
+
         private boolean accepted;
 
         Round(Batch batch) {
@@ -205,9 +230,10 @@ final class TimestampClient {
                     view.getMap().recovery().epoch());
             long timeoutNanos =
                     batch.backOff(Math.max(MIN_ROUND_TIMEOUT_NANOS, 2 * lastRoundNanos), MAX_ROUND_TIMEOUT_NANOS);
+            int spareCount = batch.failedRoundCount > 0 ? 0 : (knownVoters.size() - 1) / 2;
             for (String name : replicas) {
                 NodeAddress address = view.findAddress(name);
-                if (address == null || view.isExpelled(name)) {
+                if (address == null || view.isExpelled(name) || (isLateFollower(name) && spareCount-- > 0)) {
                     continue;
                 }
                 unreachedNames.add(name);
@@ -228,13 +254,17 @@ final class TimestampClient {
                                     rpc, relayAddress, name, MetadataProtocol.GET_TIMESTAMP, request, timeoutNanos));
                 }
             }
-            if (outstandingCount == 0) {
+            if (outstandingNames.isEmpty()) {
                 retryRound();
             }
         }
 
+        private boolean isLateFollower(String nodeName) {
+            return lateCallCounts.getOrDefault(nodeName, 0) >= MAX_LATE_CALL_COUNT && !nodeName.equals(leaderName);
+        }
+
         private void awaitResponse(String nodeName, boolean isForwarded, CompletableFuture<TimestampResponse> call) {
-            outstandingCount++;
+            outstandingNames.add(nodeName);
             call.whenComplete((response, _) -> onResponse(nodeName, isForwarded, response));
         }
 
@@ -257,12 +287,18 @@ final class TimestampClient {
         }
 
         private void onResponse(String nodeName, boolean isForwarded, @Nullable TimestampResponse response) {
-            outstandingCount--;
+            outstandingNames.remove(nodeName);
             if (response != null && !isForwarded) {
                 unreachedNames.remove(nodeName);
                 silentNames.remove(nodeName);
             }
             if (accepted) {
+                if (response == null) {
+                    // A call that has timed out may still be queued there.
+                    loop.schedule(MAX_ROUND_TIMEOUT_NANOS, () -> endLateCall(nodeName));
+                } else {
+                    endLateCall(nodeName);
+                }
                 return;
             }
             if (response != null && !hasReplyFrom(nodeName)) {
@@ -285,7 +321,7 @@ final class TimestampClient {
                     view.learnAddresses(response.grant().map());
                 }
             }
-            if (outstandingCount == 0) {
+            if (outstandingNames.isEmpty()) {
                 retryRound();
             }
         }
@@ -304,6 +340,7 @@ final class TimestampClient {
 
         private void acceptGrant(String nodeName, Grant grant) {
             accepted = true;
+            outstandingNames.forEach(name -> lateCallCounts.merge(name, 1, Integer::sum));
             hasLastRoundFailed = false;
 
             lastRoundNanos = Math.min(loop.getNanos() - startNanos, MAX_ROUND_TIMEOUT_NANOS);
@@ -314,6 +351,7 @@ final class TimestampClient {
                 // The previous leader has failed, and so has probably lost its other partitions too.
                 view.getRouter().avoidNode(leaderName);
             }
+            minRoundNanos = nodeName.equals(leaderName) ? Math.min(minRoundNanos, lastRoundNanos) : lastRoundNanos;
             leaderName = nodeName;
             knownVoters = listVoterNames(grant);
             latestTimestamp = Math.max(latestTimestamp, grant.timestamp());

@@ -59,7 +59,8 @@ final class PrepareWindow {
     void endPrepare(@Nullable PrepareResponse response) {
         openCount--;
         if (response != null) {
-            window.recordQueueDelay(TimeUnit.MILLISECONDS.toNanos(response.queueDelayMillis()), loop.getNanos());
+            window.recordQueueDelay(
+                    TimeUnit.MILLISECONDS.toNanos(response.queueDelayMillis()), openCount + 1, loop.getNanos());
         }
         while (!waiters.isEmpty() && !isFull()) {
             waiters.removeFirst().complete(true);

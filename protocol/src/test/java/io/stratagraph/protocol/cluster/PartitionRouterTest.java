@@ -3,12 +3,19 @@ package io.stratagraph.protocol.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.RpcMethod;
+import io.stratagraph.runtime.work.WorkClass;
+import io.stratagraph.simulation.LoopConditions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class PartitionRouterTest {
     record Response(String nodeName, String leaderName) {
@@ -19,6 +26,7 @@ class PartitionRouterTest {
 
     private static final RpcMethod<Integer, Response> METHOD =
             RpcMethod.of(1, "test.getLeader", Integer.class, Response.class);
+    private static final RpcMethod<Integer, Response> COMMIT_METHOD = METHOD.withWorkClass(WorkClass.COMMIT);
 
     private final ScriptedReplicas replicas = new ScriptedReplicas();
     private final PartitionRouter router = replicas.view.getRouter();
@@ -54,11 +62,35 @@ class PartitionRouterTest {
     }
 
     @Test
-    void leavesASilentLeaderAfterOneTimeout() {
+    void resendsNoCommitCallWhileItsLeaderAnswersEarlierOnes() {
+        leaderName = "a";
+        replicas.getNode("a").setLoopConditions(LoopConditions.DEFAULT.withMaxTaskTime(Duration.ofMillis(20)));
+
+        replicas.callAndWait(() -> Futures.collectAll(
+                Stream.generate(() -> startCall(COMMIT_METHOD)).limit(100).toList()));
+
+        assertThat(calledNames).hasSize(100);
+    }
+
+    @Test
+    void resendsACommitCallThatAProbeHasOvertaken() {
+        leaderName = "a";
+        unansweredCount = 1;
+
+        replicas.callAndWait(() -> startCall(COMMIT_METHOD));
+
+        assertThat(calledNames).containsExactly("a", "a");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SHORT_READ", "COMMIT"})
+    void leavesASilentLeaderAfterOneTimeout(WorkClass workClass) {
         replicas.getNode("a").pause();
         long startNanos = replicas.runtime.getLoop().getNanos();
 
-        assertThat(callLeader().nodeName()).isEqualTo("c");
+        assertThat(replicas.callAndWait(() -> startCall(METHOD.withWorkClass(workClass)))
+                        .nodeName())
+                .isEqualTo("c");
         assertThat(replicas.runtime.getLoop().getNanos() - startNanos)
                 .isLessThan(2 * PartitionRouter.FIRST_ATTEMPT_TIMEOUT_NANOS);
         assertThat(router.getRoute(0).listUnreachableNodes()).containsExactly("a");
@@ -75,11 +107,15 @@ class PartitionRouterTest {
     }
 
     private Response callLeader() {
-        return replicas.callAndWait(() -> router.callLeader(
+        return replicas.callAndWait(() -> startCall(METHOD));
+    }
+
+    private CompletableFuture<Response> startCall(RpcMethod<Integer, Response> method) {
+        return router.callLeader(
                 0,
-                METHOD,
+                method,
                 0,
                 replicas.runtime.getLoop().getNanos() + TimeUnit.SECONDS.toNanos(2),
-                Response::toRedirect));
+                Response::toRedirect);
     }
 }

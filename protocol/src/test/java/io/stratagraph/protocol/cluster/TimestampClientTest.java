@@ -7,9 +7,12 @@ import io.stratagraph.protocol.cluster.MetadataProtocol.Grant;
 import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampResponse;
 import io.stratagraph.protocol.cluster.MetadataProtocol.Voter;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.simulation.SimulatedMessage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -81,6 +84,22 @@ class TimestampClientTest {
 
         assertThat(replicas.simulation.await(timestamp)).isEqualTo(lastTimestamp);
         assertThat(client.hasLastRoundFailed()).isFalse();
+    }
+
+    @Test
+    void limitsTheCallsToAFollowerThatFallsBehind() {
+        List<SimulatedMessage> heldCalls = new ArrayList<>();
+        replicas.simulation
+                .getNetwork()
+                .addInterceptor(message -> message.getTarget().getName().equals("c") && heldCalls.add(message));
+        long endNanos = replicas.runtime.getLoop().getNanos() + TimeUnit.MILLISECONDS.toNanos(500);
+
+        while (replicas.runtime.getLoop().getNanos() - endNanos < 0) {
+            replicas.callAndWait(() -> client.getTimestampAbove(0));
+        }
+
+        assertThat(lastTimestamp).isGreaterThan(30);
+        assertThat(heldCalls).hasSize(8);
     }
 
     private TimestampResponse grantTimestamp(long floor) {

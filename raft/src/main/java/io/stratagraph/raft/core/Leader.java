@@ -418,7 +418,8 @@ public final class Leader {
     private boolean canSendEntries(Progress follower) {
         return follower.nextIndex <= log.getLastIndex()
                 && follower.nextIndex > log.getBaseIndex()
-                && follower.isWindowOpen();
+                && follower.isWindowOpen()
+                && !follower.isCollectingEntries(log.getLastIndex(), tickCount);
     }
 
     private void sendHeartbeat(Progress follower, boolean isResponseRequired) {

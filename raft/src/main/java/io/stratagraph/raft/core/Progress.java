@@ -9,7 +9,10 @@ final class Progress {
     private static final int MAX_IN_FLIGHT_BYTES = 8 << 20;
     private static final int MAX_IN_FLIGHT_MESSAGES = 1024;
 
-    private record InFlight(long lastIndex, long byteCount) {}
+    /** See {@link #isCollectingEntries}. */
+    private static final int IN_FLIGHT_ENTRIES_PER_SENT_ENTRY = 4;
+
+    private record InFlight(long firstIndex, long lastIndex, long byteCount) {}
 
     final String name;
 
@@ -50,7 +53,7 @@ final class Progress {
     /** The size of the backlog's append that the follower has not yet received, or 0. */
     private long backlogBytesInTransit;
 
-    private long backlogSentTick;
+    private long lastSentTick;
 
     private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
     private long inFlightBytes;
@@ -83,6 +86,17 @@ final class Progress {
                 && inFlight.size() < MAX_IN_FLIGHT_MESSAGES;
     }
 
+    /**
+     * Returns whether the next append waits for more entries, an acknowledgement or the next tick. An append must have a quarter as
+     * many entries as are unacknowledged, so a follower that falls behind gets fewer and larger appends, not a growing queue of them.
+     */
+    boolean isCollectingEntries(long lastLogIndex, long tick) {
+        return tick == lastSentTick
+                && !inFlight.isEmpty()
+                && lastLogIndex + 1 - nextIndex
+                        < (nextIndex - inFlight.getFirst().firstIndex()) / IN_FLIGHT_ENTRIES_PER_SENT_ENTRY;
+    }
+
     int getMaxAppendBytes() {
         return backlogPacer == null ? MAX_APPEND_BYTES : backlogPacer.getMessageBytes();
     }
@@ -94,13 +108,13 @@ final class Progress {
 
     void onSent(int entryCount, long byteCount, long lastLogIndex, long tick) {
         nextIndex += entryCount;
-        inFlight.add(new InFlight(nextIndex - 1, byteCount));
+        inFlight.add(new InFlight(nextIndex - entryCount, nextIndex - 1, byteCount));
         inFlightBytes += byteCount;
+        lastSentTick = tick;
         if (nextIndex > lastLogIndex) {
             backlogPacer = null;
         } else if (backlogPacer != null) {
             backlogBytesInTransit = byteCount;
-            backlogSentTick = tick;
         }
     }
 
@@ -110,7 +124,7 @@ final class Progress {
             nextIndex = verifiedIndex + 1;
             isProbing = false;
             if (backlogPacer != null && isAwaitingReceipt()) {
-                backlogPacer.recordRoundTrip(backlogBytesInTransit, (tick - backlogSentTick) * Timing.TICK_NANOS);
+                backlogPacer.recordRoundTrip(backlogBytesInTransit, (tick - lastSentTick) * Timing.TICK_NANOS);
                 backlogBytesInTransit = 0;
             }
         }

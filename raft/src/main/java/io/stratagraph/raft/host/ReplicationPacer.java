@@ -2,6 +2,7 @@ package io.stratagraph.raft.host;
 
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.work.WorkClass;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,11 @@ final class ReplicationPacer {
     private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private static final long BURST_NANOS = 8 * MIN_PERIOD_NANOS;
+
+    /** While commits are queued, longer periods add little to their latency, and leave them the time that replication would take. */
+    private static final int PERIODS_PER_QUEUE_DELAY = 2;
+
+    private static final long MAX_BACKLOG_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final EventLoop loop;
     private final LongSupplier sendIntervalNanos;
@@ -93,7 +99,9 @@ final class ReplicationPacer {
     }
 
     private long getPeriodNanos() {
-        return Math.max(sendIntervalNanos.getAsLong(), loadPeriodNanos);
+        long backlogPeriodNanos =
+                Math.min(loop.getQueueDelayNanos(WorkClass.COMMIT) / PERIODS_PER_QUEUE_DELAY, MAX_BACKLOG_PERIOD_NANOS);
+        return Math.max(sendIntervalNanos.getAsLong(), Math.max(loadPeriodNanos, backlogPeriodNanos));
     }
 
     private boolean scheduleRetryIfEarly(long dueNanos, long nowNanos) {

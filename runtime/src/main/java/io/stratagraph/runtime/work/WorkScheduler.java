@@ -11,7 +11,17 @@ import java.util.stream.Stream;
  * in order of urgency. An urgent task therefore waits for about one iteration, and no class starves.
  */
 public final class WorkScheduler {
-    private static final long CONSENSUS_QUANTUM_NANOS = 4_000_000;
+    private static final long CONSENSUS_QUANTUM_NANOS = 1_000_000;
+
+    /**
+     * Added when consensus has more work than its quantum. Its senders batch more the longer they wait, so they would use any share
+     * of a saturated loop. Commits that have waited longer therefore get this time instead.
+     */
+    private static final long EXTRA_QUANTUM_NANOS = 3_000_000;
+
+    /** From this queue delay on, consensus always gets the extra quantum. It is far below the timeouts of probes and elections. */
+    private static final long MAX_CONSENSUS_DELAY_NANOS = 100_000_000;
+
     private static final long APPLY_QUANTUM_NANOS = 1_000_000;
     private static final long COMMIT_QUANTUM_NANOS = 1_000_000;
     private static final long SHORT_READ_QUANTUM_NANOS = 1_000_000;
@@ -52,14 +62,26 @@ public final class WorkScheduler {
     /** Runs one quantum of each class but the last. */
     public void runForegroundTasks() {
         runQuantum(WorkClass.CONSENSUS, CONSENSUS_QUANTUM_NANOS);
+        long commitQuantumNanos = COMMIT_QUANTUM_NANOS;
+        if (isConsensusDeferred()) {
+            commitQuantumNanos += EXTRA_QUANTUM_NANOS;
+        } else {
+            runQuantum(WorkClass.CONSENSUS, EXTRA_QUANTUM_NANOS);
+        }
         runQuantum(WorkClass.APPLY, APPLY_QUANTUM_NANOS);
-        runQuantum(WorkClass.COMMIT, COMMIT_QUANTUM_NANOS);
+        runQuantum(WorkClass.COMMIT, commitQuantumNanos);
         runQuantum(WorkClass.SHORT_READ, SHORT_READ_QUANTUM_NANOS);
     }
 
     /** Runs one quantum of the last class, which the loop does after it has sent the output of the others. */
     public void runBackgroundTasks() {
         runQuantum(WorkClass.BACKGROUND, BACKGROUND_QUANTUM_NANOS);
+    }
+
+    private boolean isConsensusDeferred() {
+        return !getQueue(WorkClass.CONSENSUS).isEmpty()
+                && getQueueDelayNanos(WorkClass.CONSENSUS)
+                        < Math.min(getQueueDelayNanos(WorkClass.COMMIT), MAX_CONSENSUS_DELAY_NANOS);
     }
 
     private void runQuantum(WorkClass workClass, long quantumNanos) {

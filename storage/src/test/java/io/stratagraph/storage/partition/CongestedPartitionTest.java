@@ -14,10 +14,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The leader of partition 0 is offered about twice the commits that it can handle, each of which also writes to partition 1. */
+/** The leader of partition 0 is offered at least twice the commits that it can handle, each of which also writes to partition 1. */
 class CongestedPartitionTest {
+
+    /** The send interval keeps Raft's messages a small part of the work. */
+    private static final LoopConditions PACED =
+            new LoopConditions(Duration.ofNanos(2_000), Duration.ofMillis(8), 1024, 256 << 20);
 
     private final StorageCluster cluster = new StorageCluster(1);
     private final List<StorageClient> lanes =
@@ -26,18 +29,44 @@ class CongestedPartitionTest {
 
     @Test
     void refusesOnlyTheExcessOfThatPartitionAndRecoversNothing() {
-        // The send interval keeps Raft's messages a small part of the work.
-        LoopConditions paced = new LoopConditions(Duration.ofNanos(2_000), Duration.ofMillis(8), 1024, 256 << 20);
-        assertRefusesOnlyTheExcess(paced, Duration.ofNanos(600_000), 9_000, Duration.ofNanos(333_000), 101);
+        assertRefusesOnlyTheExcess(PACED, Duration.ofNanos(600_000), 9_000, Duration.ofNanos(333_000), 101);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void refusesOnlyTheExcessIfReplicationAndTimestampsAreMostOfTheWork() {
         assertRefusesOnlyTheExcess(LoopConditions.DEFAULT, Duration.ofMillis(2), 3_000, Duration.ofMillis(1), 1);
     }
 
+    /** More prepares arrive before the first report of a queue than the leader can serve within their timeout. */
+    @Test
+    void keepsCommittingAfterASuddenSixfoldOverload() {
+        List<CompletableFuture<CommitResult>> congested =
+                runLoad(PACED, Duration.ofNanos(600_000), 30_000, Duration.ofNanos(100_000), 101);
+
+        assertThat(congested)
+                .allMatch(CompletableFuture::isDone)
+                .filteredOn(commit -> commit.join() instanceof CommitResult.Committed)
+                .hasSizeGreaterThan(3_500);
+    }
+
     private void assertRefusesOnlyTheExcess(
+            LoopConditions conditions,
+            Duration leaderTaskTime,
+            int commitCount,
+            Duration commitInterval,
+            int commitsPerTimestamp) {
+        assertThat(runLoad(conditions, leaderTaskTime, commitCount, commitInterval, commitsPerTimestamp))
+                .map(commit -> commit.getNow(null))
+                .filteredOn(result -> !(result instanceof CommitResult.Committed))
+                .hasSizeBetween(commitCount / 3, commitCount * 2 / 3)
+                .allMatch(result ->
+                        result instanceof CommitResult.Aborted aborted && aborted.reason() == AbortReason.OVERLOADED);
+        assertThat(cluster.sumMetric("stratagraph.storage.recoveries")).isZero();
+        assertThat(cluster.sumMetric("stratagraph.storage.rejections")).isZero();
+    }
+
+    /** Returns the commits that write to partition 0, and requires that all others succeed. */
+    private List<CompletableFuture<CommitResult>> runLoad(
             LoopConditions conditions,
             Duration leaderTaskTime,
             int commitCount,
@@ -70,13 +99,6 @@ class CongestedPartitionTest {
         cluster.runForMillis(1_000);
 
         assertThat(others).allMatch(commit -> commit.getNow(null) instanceof CommitResult.Committed);
-        assertThat(congested)
-                .map(commit -> commit.getNow(null))
-                .filteredOn(result -> !(result instanceof CommitResult.Committed))
-                .hasSizeBetween(commitCount / 3, commitCount * 2 / 3)
-                .allMatch(result ->
-                        result instanceof CommitResult.Aborted aborted && aborted.reason() == AbortReason.OVERLOADED);
-        assertThat(cluster.sumMetric("stratagraph.storage.recoveries")).isZero();
-        assertThat(cluster.sumMetric("stratagraph.storage.rejections")).isZero();
+        return congested;
     }
 }
