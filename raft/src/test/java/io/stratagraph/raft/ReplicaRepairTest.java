@@ -128,6 +128,20 @@ class ReplicaRepairTest {
         assertThat(largestMessageBytes).isLessThan(1 << 20);
     }
 
+    @Test
+    void sendsNoEntriesToAFollowerThatIsSilent() {
+        startCluster(1, 3, 1);
+        getMember(2).node.pause();
+        simulation.runFor(Duration.ofSeconds(1));
+        limitBandwidthTo(getMember(2));
+
+        cluster.replicateCommands(0, 10, 100_000);
+
+        assertThat(linkByteCount).isLessThan(100_000);
+        getMember(2).node.resume();
+        cluster.waitUntilConverged(0);
+    }
+
     private void startCluster(long seed, int nodeCount, int groupCount) {
         cluster = new SimulatedRaftCluster(seed, nodeCount, 3, groupCount, RaftOptions.MINIMAL);
         simulation = cluster.simulation;

@@ -247,6 +247,9 @@ public final class Leader {
             follower.ticksSinceResponse = Math.min(follower.ticksSinceResponse + 1, Integer.MAX_VALUE - 1);
             follower.snapshotDelayTicks = Math.max(0, follower.snapshotDelayTicks - 1);
             follower.isRebuilding = follower.isRebuilding && !isCaughtUp(follower);
+            if (!isResponsive(follower)) {
+                follower.paceBacklog();
+            }
         }
         boolean wasMajoritySilent = isMajoritySilent;
         isMajoritySilent = !hasHeardMajority();
@@ -415,9 +418,11 @@ public final class Leader {
         return index;
     }
 
+    /** A silent follower may return with an empty disk, and a window of entries that it cannot use would block its link. */
     private boolean canSendEntries(Progress follower) {
         return follower.nextIndex <= log.getLastIndex()
                 && follower.nextIndex > log.getBaseIndex()
+                && isResponsive(follower)
                 && follower.isWindowOpen()
                 && !follower.isCollectingEntries(log.getLastIndex(), tickCount);
     }

@@ -47,7 +47,7 @@ final class Progress {
     /** Set from the start of a snapshot until the follower has caught up on the entries after it. */
     boolean isRebuilding;
 
-    /** Set from a probe until an append reaches the end of the log. */
+    /** Set from a probe or a silence until an append reaches the end of the log. */
     private @Nullable RepairPacer backlogPacer;
 
     /** The size of the backlog's append that the follower has not yet received, or 0. */
@@ -130,6 +130,12 @@ final class Progress {
         }
         while (!inFlight.isEmpty() && inFlight.getFirst().lastIndex() <= matchIndex) {
             inFlightBytes -= inFlight.removeFirst().byteCount();
+        }
+    }
+
+    void paceBacklog() {
+        if (backlogPacer == null) {
+            backlogPacer = new RepairPacer();
         }
     }
 
