@@ -23,7 +23,7 @@ still started 12 s after the load.
 | 1 | Within one tick, an append needs a quarter as many entries as are unacknowledged |
 | 2 | The replication period is at least half of the commits' queue delay, up to 50 ms |
 | 3 | After a round that took 10 ms longer than the shortest, an unpaced lane runs one at a time. A follower with 8 late calls is left out of first attempts. Consensus leaves 3 of its 4 ms to older commits until it is 100 ms late |
-| 4 | The window halves the open prepares |
+| 4 | The window halves the open prepares. That exposed a false signal, which made `PartialFailureTest.keepsLeadersWhenMostDisksAreSlow` fail: the entries of one slow sync counted as apply lag. The lag is now at most the age of the backlog |
 | 5 | A call of the commit class does not time out while its replica is reachable and has answered nothing that was sent later, such as a probe |
 
 Over ten seeds, 1,059 to 1,138 commits succeed, the others are refused as overloaded, and nothing is recovered. Without the second

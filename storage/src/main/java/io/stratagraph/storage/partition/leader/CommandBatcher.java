@@ -52,6 +52,11 @@ final class CommandBatcher {
     private long dueNanos;
 
     private long applyLagNanos;
+
+    /** Since when every applied entry was followed by an applicable one. */
+    private long backlogStartNanos;
+
+    private boolean hasApplyBacklog;
     private boolean isFlushScheduled;
     private boolean isTimerScheduled;
     private boolean isRetryScheduled;
@@ -103,11 +108,20 @@ final class CommandBatcher {
             return null;
         }
         Entry newest = unapplied.get(group.getApplicableIndex());
-        applyLagNanos = newest == null ? 0 : newest.proposalNanos - entry.proposalNanos;
+        if (!hasApplyBacklog) {
+            backlogStartNanos = loop.getNanos();
+        }
+        hasApplyBacklog = newest != null;
+        applyLagNanos = newest == null
+                ? 0
+                : Math.min(newest.proposalNanos - entry.proposalNanos, loop.getNanos() - backlogStartNanos);
         return entry.commands;
     }
 
-    /** Returns by how much the proposal of the last applied entry preceded that of the newest one that could be applied then. */
+    /**
+     * Returns by how much the proposal of the last applied entry preceded that of the newest one that could be applied then, but at most
+     * the age of that backlog: one slow sync makes many entries applicable at once.
+     */
     long getApplyLagNanos() {
         return applyLagNanos;
     }
