@@ -10,6 +10,7 @@ import io.stratagraph.front.query.TransactionControl;
 import io.stratagraph.front.server.wire.ResultListCodec;
 import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.front.transaction.IdempotencyKey;
+import io.stratagraph.front.transaction.Isolation;
 import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.EventLoop;
@@ -104,7 +105,11 @@ final class QueryExecutor {
     private CompletableFuture<ResultStream> runTask(
             QueryRequest request, GraphTransaction transaction, ResultStream stream) {
         request.state().startAttempt(transaction, request.options().idempotencyKey() != null);
-        transaction.setIsolation(request.options().isolation());
+        Isolation isolation = request.options().isolation();
+        transaction.setIsolation(isolation);
+        if (isolation == Isolation.SNAPSHOT && request.query().hasEdgeUpsert()) {
+            transaction.markEdgeUpsert();
+        }
         return startQuery(request, transaction, stream)
                 .whenComplete((_, failure) -> stream.stopStreaming(failure != null))
                 .thenApply(_ -> {

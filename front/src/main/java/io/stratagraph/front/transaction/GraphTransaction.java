@@ -85,6 +85,13 @@ public final class GraphTransaction {
         }
     }
 
+    /** Until the isolation is set again, validates every read of edges that would have found an edge which the transaction adds. */
+    public void markEdgeUpsert() {
+        if (state != null) {
+            state.reads().markEdgeUpsert();
+        }
+    }
+
     /** Adds {@code vertex}, whose id comes from {@link ElementIds} if {@code isIdGenerated}. */
     public void addVertex(VertexRecord vertex, boolean isIdGenerated) {
         getWriteState().writes().addVertex(vertex, isIdGenerated);

@@ -70,6 +70,7 @@ final class ReadSet {
     private @Nullable StaleReadGuard staleReadGuard;
 
     private Isolation isolation = Isolation.SERIALIZABLE;
+    private boolean isEdgeUpsert;
     private int claimCount;
 
     ReadSet(WriteSet writes) {
@@ -78,6 +79,11 @@ final class ReadSet {
 
     void setIsolation(Isolation newIsolation) {
         isolation = newIsolation;
+        isEdgeUpsert = false;
+    }
+
+    void markEdgeUpsert() {
+        isEdgeUpsert = true;
     }
 
     Isolation getIsolation() {
@@ -184,7 +190,7 @@ final class ReadSet {
             Predicate<EdgeRecord> laterFilters,
             @Nullable EdgeRecord lastEdge,
             boolean isEmpty) {
-        if (isolation == Isolation.SNAPSHOT && mayPrecedeAddition(query, isEmpty)) {
+        if (isolation == Isolation.SNAPSHOT && (isEdgeUpsert || mayPrecedeAddition(query, isEmpty))) {
             ListFilters filters = new ListFilters(query.filters(), laterFilters);
             query.forEachReadCondition(vertex, lastEdge, read -> addSnapshotListRead(read, filters));
             checkConditionCount();

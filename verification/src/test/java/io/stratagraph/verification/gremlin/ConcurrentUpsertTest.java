@@ -3,6 +3,7 @@ package io.stratagraph.verification.gremlin;
 import static io.stratagraph.verification.gremlin.DriverErrors.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stratagraph.front.query.Query;
 import io.stratagraph.verification.cluster.TestCluster;
 import java.nio.file.Path;
 import java.util.Iterator;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
 import org.apache.tinkerpop.gremlin.driver.Client;
 import org.apache.tinkerpop.gremlin.driver.Result;
 import org.apache.tinkerpop.gremlin.driver.ResultSet;
+import org.apache.tinkerpop.gremlin.jsr223.JavaTranslator;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
@@ -128,6 +130,44 @@ class ConcurrentUpsertTest {
                     .hasSize(1);
             inside.addV("card").property(key, missing).iterate();
         });
+    }
+
+    /** Both transactions read a window that has an older edge. Only a check for something else than the new edge lets both commit. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            not(outE('paid').order().by('time', desc).limit(10).has('reference', 'r')).ADD | false
+            not(outE('paid').has('time', gte(0)).where(values('reference').is('r'))).ADD | false
+            not(outE('paid').has('time', gte(0)).inV().has('name', 'nameVALUE')).addE('paid').to(V('b').has('name', 'nameVALUE')).property('time', 2) | false
+            V('b').as('to').select('from').not(outE('paid').has('time', gte(0)).inV().where(eq('to'))).addE('paid').to('to').property('time', 2) | false
+            outE('paid').has('time', gte(0)).has('reference', containing('r')).fold().coalesce(unfold(), V('payerVALUE').ADD) | false
+            not(outE('paid').order().by('time', desc).limit(10).has('reference', 'fraud')).ADD | true
+            not(outE('paid').has('time', gte(0)).inV().has('flagged', true)).ADD.property('checked', true) | true
+            """)
+    void validatesTheWindowOfASnapshotUpsert(String steps, boolean bothCommit) {
+        String value = String.valueOf(NEXT_VALUE.getAndIncrement());
+        g.V("b").property("name", "name" + value).iterate();
+        g.addV()
+                .property(T.id, "payer" + value)
+                .addE("paid")
+                .to(__.V("a"))
+                .property("time", 1)
+                .iterate();
+        String script = ("g.V('payerVALUE').as('from')." + steps)
+                .replace("ADD", "addE('paid').to(V('b')).property('time', 2).property('reference', 'r')")
+                .replace("VALUE", value);
+        Consumer<GraphTraversalSource> write =
+                inside -> assertThat(JavaTranslator.of(inside.with("isolation", "snapshot"))
+                                .translate(Query.parseTraversal(script, Map.of()))
+                                .toList())
+                        .hasSize(1);
+
+        if (bothCommit) {
+            runTwoTransactions(write).forEach(Transaction::commit);
+        } else {
+            assertSecondCommitFails(write);
+        }
+
+        assertThat(g.V("payer" + value).outE("paid").count().next()).isEqualTo(bothCommit ? 3 : 2);
     }
 
     @Test

@@ -67,14 +67,16 @@ class SnapshotEdgeCheckTest {
 
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void refusesTheSecondUpsertWhoseEqualityTestFollowsALimit() {
-        String script = "g.with('isolation', 'snapshot').V(0)"
-                + ".not(inE('paid').order().by('time', desc).limit(10).has('reference', 'r'))"
-                + ".addE('paid').from(V(1)).property('time', 5).property('reference', 'r')";
+    void refusesTheSecondUpsertWhoseWindowWasReadByAnEarlierRequest() {
+        List<String> requests = List.of(
+                "inE('paid').order().by('time', desc).limit(10).has('reference', 'r')",
+                "addE('paid').from(V(1)).property('time', 5).property('reference', 'r')");
         List<GraphTransaction> upserts = List.of(runner.front.beginTransaction(), runner.front.beginTransaction());
         for (GraphTransaction upsert : upserts) {
             upsert.setIsolation(Isolation.SNAPSHOT);
-            runner.front.run(() -> runner.startScript(upsert, script));
+            for (String steps : requests) {
+                runner.front.run(() -> runner.startScript(upsert, "g.with('isolation', 'snapshot').V(0)." + steps));
+            }
         }
 
         assertThat(upserts.stream().map(runner.front::tryCommit)).containsExactly(true, false);
