@@ -2,6 +2,7 @@ import static org.apache.tinkerpop.gremlin.process.traversal.AnonymousTraversalS
 import static org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__.V;
 
 import java.util.Date;
+import java.util.UUID;
 import org.apache.tinkerpop.gremlin.driver.Cluster;
 import org.apache.tinkerpop.gremlin.driver.remote.DriverRemoteConnection;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
@@ -15,7 +16,8 @@ public class SendPayments {
         try {
             GraphTraversalSource g = traversal().withRemote(DriverRemoteConnection.using(cluster, "g"));
             for (int number = 0; number < Integer.parseInt(arguments[4]); number++) {
-                sendPayment(g, parseId(arguments[2]), parseId(arguments[3]), arguments[2] + "-payment-" + number);
+                // To resend after its own restart, an application stores the payment's id and values before the first attempt.
+                sendPayment(g, parseId(arguments[2]), parseId(arguments[3]), UUID.randomUUID().toString());
                 System.out.println("paid " + number);
             }
         } finally {
@@ -24,7 +26,7 @@ public class SendPayments {
     }
 
     static Object parseId(String text) {
-        return text.matches("\\d+") ? Long.valueOf(text) : text;
+        return text.matches("0|[1-9]\\d*") ? Long.valueOf(text) : text;
     }
 
     /** Throws if an account does not exist. A traversal that starts with V(buyer) would then succeed without writing. */

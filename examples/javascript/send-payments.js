@@ -1,4 +1,5 @@
 // Records each payment exactly once, whichever front server fails. Arguments: HOST PORT BUYER SELLER COUNT.
+import { randomUUID } from 'node:crypto';
 import { setTimeout as sleep } from 'node:timers/promises';
 import gremlin from 'gremlin';
 
@@ -6,9 +7,19 @@ const MAX_ATTEMPTS = 100;
 const TIMEOUT_MILLIS = 3000;
 const { AnonymousTraversalSource, statics: __ } = gremlin.process;
 const [host, port, buyer, seller, count] = process.argv.slice(2);
-const parseId = text => /^\d+$/.test(text) ? Number(text) : text;
+const [buyerId, sellerId] = [buyer, seller].map(parseId);
 const connect = () => new gremlin.driver.DriverRemoteConnection(`ws://${host}:${port}/gremlin`);
 let connection = connect();
+
+function parseId(text) {
+  if (!/^(0|[1-9]\d*)$/.test(text)) {
+    return text;
+  }
+  if (!Number.isSafeInteger(Number(text))) {
+    throw new RangeError(`id=${text} is not below 2^53, so a Number could round it to another id`);
+  }
+  return Number(text);
+}
 
 // The driver may never settle a request whose connection was lost.
 function withTimeout(request) {
@@ -27,7 +38,7 @@ async function sendPayment(paymentId) {
     try {
       const g = AnonymousTraversalSource.traversal().withRemote(connection);
       return await withTimeout(g.with_('idempotencyKey', paymentId)
-        .addE('paid').from_(__.V(parseId(buyer))).to(__.V(parseId(seller)))
+        .addE('paid').from_(__.V(buyerId)).to(__.V(sellerId))
         .property('payment_id', paymentId).property('created_at', createdAt)
         .iterate());
     } catch (error) {
@@ -43,7 +54,8 @@ async function sendPayment(paymentId) {
 }
 
 for (let number = 0; number < Number(count); number++) {
-  await sendPayment(`${buyer}-payment-${number}`);
+  // To resend after its own restart, an application stores the payment's id and values before the first attempt.
+  await sendPayment(randomUUID());
   console.log(`paid ${number}`);
 }
 await connection.close();
