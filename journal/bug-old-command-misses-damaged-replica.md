@@ -6,6 +6,10 @@ Found by an independent model that tested upgrades.
 
 **Fix.** The new commands send a body. A request without one fails if replicas differ. It costs nothing.
 
-**Not changed.** If a node is down or the front server has release 0.2.0, the command names what it did not compare and exits with 0, as the manual says.
+The new command also printed "No differences." and exited with 0 if it had compared no replicas, or had skipped a node. It now exits with 1 against a
+front server of 0.2.0, and prints that line only after it has compared every replica.
 
-**Test.** `GraphOperationsTest`.
+A skipped node fails the command only with `--require-all-replicas`. In 0.2.0, status 1 meant a difference and a node that was down gave 0, so a
+script that runs `graph repair` on failure would start it in every outage. The command must also [succeed beside a broken link](bug-stress-5-audit-on-broken-link.md).
+
+**Tests.** `GraphOperationsTest`, `GraphCommandTest`.

@@ -21,13 +21,20 @@ final class GraphCommand {
     @Command(
             name = "verify",
             description =
-                    "Compare the replicas of every partition, both halves of every edge, and every unique value and edge id with its claim. Exits with 1 on a difference.")
-    int verifyGraph(@Mixin EndpointOptions endpoint, @Mixin OutputOptions output)
+                    "Compare the replicas of every partition, both halves of every edge, and every unique value and edge id with its claim. Exits with 1 on a difference, or if the front server cannot compare replicas.")
+    int verifyGraph(
+            @Mixin EndpointOptions endpoint,
+            @Mixin OutputOptions output,
+            @Option(
+                            names = "--require-all-replicas",
+                            description = "Also exit with 1 if a replica could not be read, as when its node is down.")
+                    boolean requiresAllReplicas)
             throws IOException, InterruptedException {
         AuditReport report =
                 new VerificationClient(endpoint.discoverServers(output), output::printProgress).verifyGraph();
         output.printResult(report, formatReport(report, "Found %d differences; `graph repair` removes them."));
-        return report.hasDifferences() ? ExitCode.SOFTWARE : ExitCode.OK;
+        boolean isIncomplete = report.replicas() == null || (requiresAllReplicas && !report.coversAllReplicas());
+        return report.hasDifferences() || isIncomplete ? ExitCode.SOFTWARE : ExitCode.OK;
     }
 
     @Command(
@@ -57,10 +64,14 @@ final class GraphCommand {
             return String.join("\n", lines);
         }
         lines.add("Checked %d edge halves and %d claims.".formatted(report.edgeHalfCount(), report.claimCount()));
-        lines.add(
-                report.countDifferences() == 0
-                        ? "No differences."
-                        : summaryFormat.formatted(report.countDifferences()));
+        if (report.countDifferences() > 0) {
+            lines.add(summaryFormat.formatted(report.countDifferences()));
+        } else {
+            lines.add(
+                    report.coversAllReplicas()
+                            ? "No differences."
+                            : "No differences in what was read, but a replica that was not compared may be damaged.");
+        }
         report.differenceCounts().forEach((kind, count) -> {
             if (count > 0) {
                 lines.add(kind + ": " + count);

@@ -13,7 +13,8 @@ final class ReplicaReportFormat {
     /** {@code report} is null if the front server runs release 0.2.0. */
     static List<String> formatLines(@Nullable ReplicaReport report) {
         if (report == null) {
-            return List.of("The replicas were not compared: upgrade the front servers.");
+            return List.of(
+                    "The replicas were not compared, because the front server runs an earlier release. Name an upgraded one with --endpoint.");
         }
         List<String> lines = new ArrayList<>();
         lines.add("Compared %d replicas.".formatted(report.comparedCount()));

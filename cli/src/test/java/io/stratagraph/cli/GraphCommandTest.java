@@ -9,7 +9,10 @@ import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -19,11 +22,51 @@ class GraphCommandTest {
              "examples": [{"kind": "UNMATCHED_EDGE_HALF", "description": "edge=e1"}]}
             """;
 
+    private static final String CLEAN_REPORT = """
+            {"edge_half_count": 2, "claim_count": 0, "difference_counts": {}, "examples": [], "replicas": %s}
+            """;
+    private static final String REPLICAS = """
+            {"compared_count": 2, "mismatches": [], "nodes_to_refill": [], "skipped_nodes": [%s]}
+            """;
+
+    private final StringWriter output = new StringWriter();
+
     @ParameterizedTest
     @CsvSource({"verify, 1, Found 1", "repair, 0, Repaired 1"})
     void reportsDifference(String subcommand, int expectedExitStatus, String expectedSummary) throws IOException {
+        assertThat(runCommand(REPORT, subcommand)).isEqualTo(expectedExitStatus);
+        assertThat(output.toString())
+                .contains(expectedSummary, "UNMATCHED_EDGE_HALF: 1\n  edge=e1")
+                .doesNotContain("SECOND_HOLDER");
+    }
+
+    @Test
+    void verifyFailsIfTheFrontServerComparesNoReplicas() throws IOException {
+        assertThat(runCommand(CLEAN_REPORT.formatted("null"), "verify")).isOne();
+        assertThat(output.toString()).contains("--endpoint").doesNotContain("No differences.");
+    }
+
+    @Test
+    void verifyFailsForASkippedNodeOnlyIfAllReplicasAreRequired() throws IOException {
+        String report = CLEAN_REPORT.formatted(REPLICAS.formatted("\"storage3\""));
+
+        assertThat(runCommand(report, "verify")).isZero();
+        assertThat(runCommand(report, "verify", "--require-all-replicas")).isOne();
+        assertThat(output.toString()).contains("storage3", "may be damaged").doesNotContain("No differences.");
+    }
+
+    @Test
+    void verifySucceedsIfAllRequiredReplicasAgree() throws IOException {
+        String report = CLEAN_REPORT.formatted(REPLICAS.formatted(""));
+
+        assertThat(runCommand(report, "verify", "--require-all-replicas")).isZero();
+        assertThat(output.toString()).contains("No differences.");
+    }
+
+    /** Runs the command against a server that responds with {@code report}, and returns the exit status. */
+    private int runCommand(String report, String subcommand, String... options) throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
-        Map.of("graph/" + subcommand, REPORT, "cluster/id", "0123456789abcdef", "status", "{\"nodes\": []}")
+        Map.of("graph/" + subcommand, report, "cluster/id", "0123456789abcdef", "status", "{\"nodes\": []}")
                 .forEach((operation, response) -> server.createContext("/admin/" + operation, exchange -> {
                     try (exchange) {
                         exchange.sendResponseHeaders(200, 0);
@@ -32,19 +75,14 @@ class GraphCommandTest {
                 }));
         server.start();
         try {
-            StringWriter output = new StringWriter();
-
-            int exitStatus = Main.createCommandLine()
+            List<String> arguments = new ArrayList<>(List.of(
+                    "graph",
+                    subcommand,
+                    "--endpoint=127.0.0.1:" + server.getAddress().getPort()));
+            arguments.addAll(List.of(options));
+            return Main.createCommandLine()
                     .setOut(new PrintWriter(output, true))
-                    .execute(
-                            "graph",
-                            subcommand,
-                            "--endpoint=127.0.0.1:" + server.getAddress().getPort());
-
-            assertThat(exitStatus).isEqualTo(expectedExitStatus);
-            assertThat(output.toString())
-                    .contains(expectedSummary, "UNMATCHED_EDGE_HALF: 1\n  edge=e1")
-                    .doesNotContain("SECOND_HOLDER");
+                    .execute(arguments.toArray(String[]::new));
         } finally {
             server.stop(0);
         }

@@ -23,6 +23,10 @@ public record AuditReport(
         return replicas != null && !replicas.mismatches().isEmpty();
     }
 
+    public boolean coversAllReplicas() {
+        return replicas != null && replicas.skippedNodes().isEmpty();
+    }
+
     public boolean hasDifferences() {
         return hasDamagedReplicas() || countDifferences() > 0;
     }
