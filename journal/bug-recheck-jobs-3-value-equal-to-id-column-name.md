@@ -6,9 +6,10 @@
 
 **Cause.** Any id of letters counted as a column name.
 
-**Fix.** A row that shares only that one name with the header is data if it has a number or a date. A row of words only, such as `bob,user` under `user,role`,
-cannot be told from the header `name,user`: one file can mean either, and only stopping stores nothing wrong. It still stops the load, with a message that names the line and the remedy.
+**Fix.** A row that shares only that one name with the header is data if it has a number or a date. A row of words only, such as `bob,user` under `user,role`, is data
+if one of the next 20 rows repeats the name or the value above it in that column, and so are all later ones. A single such row cannot be told from the header `name,user`, and only stopping
+stores nothing wrong. It stops the load, with a message that names the line and the remedy.
 
 **Cost.** A second header is missed if it moves the id column, shares no other name, and has a number as a column name.
 
-**Tests.** Two rows of `CsvLoaderTest.loadsAValueThatEqualsThePlainNameOfTheIdColumn`, which failed before.
+**Tests.** Two rows of `CsvLoaderTest.loadsAValueThatEqualsThePlainNameOfTheIdColumn`, and `loadsValuesThatEqualColumnNames`, which failed before.

@@ -6,9 +6,15 @@ Found by an independent model that tested loads.
 
 **Cause.** A name of two letters always counted as a value, such as a country code.
 
-**Fix.** In the first 21 lines that holds only for capitals, and a row without a number that has the name and follows an empty row is a header. The load stops there,
-because either line may be the real header. A typed id name, or all of at least two other names, also make a header.
+**Fix.** In the first 21 lines that holds only for capitals, and not after an empty row. The load stops there,
+because either line may be the real header. A typed id name, or all of at least two other names, also make a header, unless they recur as values.
 
-**Cost.** An early row of words with the language code `id` needs quotes. A title is still missed above a header in capitals, or with a digit, if no row of separators lies between.
+That missed a header in capitals or with a digit. An early row with the name is therefore also a header if most of the next 20 values of that column look like
+ids: they have a digit or `@`, or are not in capitals while the name is.
 
-**Tests.** `CsvLoaderTest.stopsAtTheHeaderBelowATitleThatNamesTheIdColumn`, and two rows of `stopsAtAPlainHeaderWithOtherColumns`.
+**Cost.** An early row of words with the language code `id` needs quotes, unless the code recurs. A title is still missed if the ids below it are words in the
+letter case of the name, and the header is in capitals or has a digit: `Sorted by,id,up` above `id,address1,city` and `ann,Via Roma,Rome` is also a valid file without a title.
+
+A second independent model found the remaining titles, and that the first fix refused an export of checkboxes, whose values equal their column names.
+
+**Tests.** `CsvLoaderTest.loadsValuesThatEqualColumnNames`, `CsvLoaderTest.stopsAtTheHeaderBelowATitleThatNamesTheIdColumn`, and two rows of `stopsAtAPlainHeaderWithOtherColumns`.

@@ -17,7 +17,10 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CsvFile implements AutoCloseable {
     private static final int MAX_TITLE_LINE_COUNT = 20;
+    private static final int MAX_LOOKAHEAD_ROW_COUNT = 20;
     private static final Pattern EXPORT_FILE_NAME = Pattern.compile("(vertices|edges)-\\d{5}-\\d{3,}\\.csv(\\.gz)?");
     private static final int BUFFER_SIZE = 1 << 20;
 
@@ -41,6 +45,8 @@ final class CsvFile implements AutoCloseable {
     private final CsvRow.Handler handler;
     private final Iterator<CsvRow> rows;
     private final CsvHeader header;
+    private final @Nullable PlainHeaderDetector plainHeaderDetector;
+    private final Deque<CsvRow> lookaheadRows = new ArrayDeque<>();
     private Charset charset;
     private int titleLineCount;
 
@@ -62,6 +68,7 @@ final class CsvFile implements AutoCloseable {
                     .build(handler, reader)
                     .iterator();
             this.header = new CsvHeader(rows.next(), options, isExportFile(path));
+            this.plainHeaderDetector = header.createPlainHeaderDetector(this::peekRows);
         } catch (IOException | UncheckedIOException | CsvParseException | StratagraphException exception) {
             channel.close();
             throw createError(titleLineCount + 1L, exception);
@@ -131,10 +138,12 @@ final class CsvFile implements AutoCloseable {
     CsvRow readRow() {
         try {
             boolean followsEmptyRow = false;
-            while (rows.hasNext()) {
-                CsvRow row = rows.next();
+            while (!lookaheadRows.isEmpty() || rows.hasNext()) {
+                CsvRow row = lookaheadRows.isEmpty() ? rows.next() : lookaheadRows.remove();
                 boolean isHeader = row.isHeader()
-                        || header.isPlainHeader(row, row.line() <= MAX_TITLE_LINE_COUNT + 1, followsEmptyRow);
+                        || (plainHeaderDetector != null
+                                && plainHeaderDetector.isHeader(
+                                        row, row.line() <= MAX_TITLE_LINE_COUNT + 1, followsEmptyRow));
                 followsEmptyRow = row.isEmpty();
                 if (isHeader && !header.isRepeatedIn(row)) {
                     throw new CommandException(
@@ -149,6 +158,14 @@ final class CsvFile implements AutoCloseable {
         } catch (UncheckedIOException | CsvParseException exception) {
             throw createError(handler.getLine(), exception);
         }
+    }
+
+    /** Returns the next few rows that are not empty, without consuming them. */
+    private List<CsvRow> peekRows() {
+        while (lookaheadRows.size() < MAX_LOOKAHEAD_ROW_COUNT && rows.hasNext()) {
+            lookaheadRows.add(rows.next());
+        }
+        return lookaheadRows.stream().filter(row -> !row.isEmpty()).toList();
     }
 
     private CommandException createError(long line, Exception exception) {

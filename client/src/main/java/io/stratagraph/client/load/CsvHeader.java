@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -129,12 +130,14 @@ final class CsvHeader {
         return (long) row.characterCount() + header.characterCount();
     }
 
-    /** Returns whether {@code row} is a header without a system column's name; see {@link PlainHeaderDetector}. */
-    boolean isPlainHeader(CsvRow row, boolean mayFollowTitle, boolean followsEmptyRow) {
+    /** Returns a detector for one pass over the file, or null unless the id column has a plain name. */
+    @Nullable
+    PlainHeaderDetector createPlainHeaderDetector(Supplier<List<CsvRow>> followingRows) {
         String idName = options.columnNames().namesBySystemColumn().get(ID);
-        return idName != null
-                && new PlainHeaderDetector(header, idName, Objects.requireNonNull(systemPositions.get(ID)))
-                        .isHeader(row, mayFollowTitle, followsEmptyRow);
+        return idName == null
+                ? null
+                : new PlainHeaderDetector(
+                        header, idName, Objects.requireNonNull(systemPositions.get(ID)), followingRows);
     }
 
     /** Describes each way in which the file may be read differently from what its author intended. */

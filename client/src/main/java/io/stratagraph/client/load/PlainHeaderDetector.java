@@ -1,25 +1,53 @@
 package io.stratagraph.client.load;
 
+import java.util.BitSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
  * Tells a further header of plain CSV from data. Outside the id column, {@code idName} can be a value, such as the channel
- * {@code email} or the country code {@code ID}, so the other fields decide.
+ * {@code email} or the country code {@code ID}, so the other fields and the following rows decide.
  */
-record PlainHeaderDetector(CsvRow header, String idName, int idPosition) {
+final class PlainHeaderDetector {
     private static final Pattern COLUMN_NAME = Pattern.compile("[\\p{L}_ :()\\[\\]]+");
     private static final Pattern NUMBER_OR_DATE = Pattern.compile(" *[-+]?\\d[-+\\d.,:/ TZ]*");
+    private static final Pattern ID_CHARACTER = Pattern.compile("[\\d@]");
     private static final int MAX_CODE_LENGTH = 2;
+
+    private final CsvRow header;
+    private final String idName;
+    private final int idPosition;
+    private final Supplier<List<CsvRow>> followingRows;
+
+    /** The columns in which a column name has been recognized as a value. */
+    private final BitSet valuePositions = new BitSet();
+
+    private CsvRow previousRow;
+
+    PlainHeaderDetector(CsvRow header, String idName, int idPosition, Supplier<List<CsvRow>> followingRows) {
+        this.header = header;
+        this.previousRow = header;
+        this.idName = idName;
+        this.idPosition = idPosition;
+        this.followingRows = followingRows;
+    }
 
     /** {@code mayFollowTitle} says that {@code row} is near enough to the start for {@code header} to be a title line. */
     boolean isHeader(CsvRow row, boolean mayFollowTitle, boolean followsEmptyRow) {
-        String idField = idPosition < row.fields().size()
-                ? Objects.requireNonNullElse(row.fields().get(idPosition), "")
-                : "";
+        boolean isHeader = matchesHeader(row, mayFollowTitle, followsEmptyRow);
+        if (!isHeader && !row.isEmpty()) {
+            previousRow = row;
+        }
+        return isHeader;
+    }
+
+    private boolean matchesHeader(CsvRow row, boolean mayFollowTitle, boolean followsEmptyRow) {
+        String idField = getField(row, idPosition);
         int namePosition = row.findUnescapedField(idName);
         if (namePosition < 0) {
             return !row.escapedPositions().get(idPosition) && (isTypedIdName(idField) || renamesOnlyIdColumn(row));
@@ -29,16 +57,46 @@ record PlainHeaderDetector(CsvRow header, String idName, int idPosition) {
                 row.getNormalizedFields().stream().filter(names::contains).count();
         boolean hasId = idPosition < row.fields().size()
                 && !COLUMN_NAME.matcher(idField).matches();
+        if (namePosition == idPosition || 2 * sharedNameCount > names.size() || (!hasId && sharedNameCount > 1)) {
+            return true;
+        }
         boolean hasNumber = row.fields().stream()
                 .anyMatch(
                         field -> field != null && NUMBER_OR_DATE.matcher(field).matches());
-        String name = Objects.requireNonNull(row.fields().get(namePosition));
+        String name = getField(row, namePosition);
         boolean isCode =
-                name.length() <= MAX_CODE_LENGTH && (!mayFollowTitle || name.equals(name.toUpperCase(Locale.ROOT)));
-        return namePosition == idPosition
-                || 2 * sharedNameCount > names.size()
-                || (mayFollowTitle && followsEmptyRow && !hasNumber)
-                || (!hasId && (sharedNameCount > 1 || (!isCode && !hasNumber)));
+                name.length() <= MAX_CODE_LENGTH && (!mayFollowTitle || (isUpperCase(name) && !followsEmptyRow));
+        boolean resemblesHeader = !hasNumber && !hasId && !isCode;
+        return (resemblesHeader || (mayFollowTitle && precedesIds(name, namePosition)))
+                && !isValueColumn(row, namePosition);
+    }
+
+    /** Returns whether most following values at {@code position} have another form than {@code name}, as ids below their header do. */
+    private boolean precedesIds(String name, int position) {
+        List<CsvRow> rows = followingRows.get();
+        long idCount = rows.stream()
+                .map(row -> getField(row, position))
+                .filter(value -> ID_CHARACTER.matcher(value).find() || (isUpperCase(name) && !isUpperCase(value)))
+                .count();
+        return 2 * idCount > rows.size();
+    }
+
+    /** Rows below a header repeat neither its field at {@code position} nor the value above it, which belongs to another column. */
+    private boolean isValueColumn(CsvRow row, int position) {
+        if (!isRepeatedValue(row, position) && isFollowedBy(row, position, getField(previousRow, position))) {
+            valuePositions.set(position);
+        }
+        return valuePositions.get(position);
+    }
+
+    private static boolean isUpperCase(String text) {
+        return text.equals(text.toUpperCase(Locale.ROOT));
+    }
+
+    private static String getField(CsvRow row, int position) {
+        return position < row.fields().size()
+                ? Objects.requireNonNullElse(row.fields().get(position), "")
+                : "";
     }
 
     private boolean isTypedIdName(String field) {
@@ -46,15 +104,40 @@ record PlainHeaderDetector(CsvRow header, String idName, int idPosition) {
                 && ColumnType.findByName(field.substring(idName.length() + 1)) != null;
     }
 
-    /** One value can equal the name of its column by chance, so this needs two other columns. */
+    /** One value can equal the name of its column by chance, so this needs two other columns. An export of checkboxes has many such values. */
     private boolean renamesOnlyIdColumn(CsvRow row) {
         int columnCount = header.fields().size();
-        return columnCount > 2
-                && row.fields().size() == columnCount
-                && IntStream.range(0, columnCount)
-                        .filter(position -> position != idPosition)
-                        .allMatch(position -> Objects.requireNonNullElse(
-                                        header.fields().get(position), "")
-                                .equalsIgnoreCase(row.fields().get(position)));
+        if (row.fields().size() != columnCount
+                || !COLUMN_NAME.matcher(getField(row, idPosition)).matches()) {
+            return false;
+        }
+        List<Integer> positions = IntStream.range(0, columnCount)
+                .filter(position ->
+                        position != idPosition && !getField(header, position).isEmpty())
+                .boxed()
+                .toList();
+        return positions.size() > 1
+                && positions.stream()
+                        .allMatch(position -> getField(header, position).equalsIgnoreCase(getField(row, position)))
+                && positions.stream().noneMatch(position -> isRepeatedValue(row, position));
+    }
+
+    /** Returns whether another row of data has the field of {@code row} at {@code position}. */
+    private boolean isRepeatedValue(CsvRow row, int position) {
+        String value = getField(row, position);
+        if (!valuePositions.get(position)
+                && ((previousRow.line() != header.line() && value.equals(getField(previousRow, position)))
+                        || isFollowedBy(row, position, value))) {
+            valuePositions.set(position);
+        }
+        return valuePositions.get(position);
+    }
+
+    /** Ignores rows with the same id field, which may be copies of one header. */
+    private boolean isFollowedBy(CsvRow row, int position, String value) {
+        return !value.isEmpty()
+                && followingRows.get().stream()
+                        .anyMatch(other -> value.equals(getField(other, position))
+                                && !getField(other, idPosition).equalsIgnoreCase(getField(row, idPosition)));
     }
 }

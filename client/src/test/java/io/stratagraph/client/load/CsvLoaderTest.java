@@ -452,7 +452,32 @@ class CsvLoaderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"id,city,country", ",,\nID,city,country", ",,\nid,address1,country"})
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "user | 4 | user,role/ann,user/bob,admin/,/cat,user/dan,admin",
+                "id | 3 | id,language,city/ann,en,York/budi,id,Bali/cat,en,Bath",
+                "id | 2 | id,city,country/ann,Bali,ID/bob,Rome,IT",
+                "email | 2 | email,channel,city//a@example.test,sms,Rome//b@example.test,email,Oslo",
+                "id | 1 | id,Email,Phone/1001,Email,Phone",
+                "id | 3 | id,Email,Phone/ann,Email,/bob,Email,Phone/cat,,"
+            })
+    void loadsValuesThatEqualColumnNames(String idName, int expectedRowCount, String lines) throws Exception {
+        useColumnNames(Map.of("~id", idName));
+        assertThat(loadFiles(lines.replace('/', '\n').getBytes(UTF_8)).vertexRowCount())
+                .isEqualTo(expectedRowCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,city,country",
+                ",,\nID,city,country",
+                ",,\nid,address1,country",
+                "ID,CITY,COUNTRY",
+                "id,address1,country",
+                "id,2025,2026"
+            })
     void stopsAtTheHeaderBelowATitleThatNamesTheIdColumn(String header) {
         useColumnNames(Map.of("~id", "id"));
         String csv = "Accounts,,\nSorted by,id,ascending\n%s\n1001,Rome,IT\n1002,Rome,IT\n".formatted(header);
