@@ -8,6 +8,8 @@ Found by an independent model that tested the operator's tools.
 
 **Fix.** It restores it in place of a non-unique successor, ready or building.
 
+A second independent model found the same condition in `backup create`: a backup during such a widening had only the plain index. It now has the unique one.
+
 **Cost.** The plain index is built again by the next `schema apply`.
 
-**Test.** `SchemaChangeTest.failedWideningKeepsUniquenessInPlaceOfAPlainIndex`.
+**Test.** `SchemaChangeTest.failedWideningKeepsUniquenessInPlaceOfAPlainIndex` and `backupHasAUniqueIndexInPlaceOfItsPlainSuccessorDuringAWidening`.

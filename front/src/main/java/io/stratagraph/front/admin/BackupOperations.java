@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** The operator commands of {@link BackupMethods}. The client holds the session, so any front server can serve each. */
 public final class BackupOperations {
@@ -84,7 +85,9 @@ public final class BackupOperations {
         List<IndexDefinition> indexes = new ArrayList<>(schema.indexes());
         indexes.removeIf(index -> !index.isReadyAt(timestamp));
         for (IndexDefinition dropping : schema.listNeededDroppingIndexes()) {
-            if (indexes.stream().noneMatch(index -> index.covers(dropping.label(), dropping.property()))) {
+            Predicate<IndexDefinition> isVersion = index -> index.covers(dropping.label(), dropping.property());
+            indexes.removeIf(isVersion.and(index -> !index.unique()));
+            if (indexes.stream().noneMatch(isVersion)) {
                 indexes.add(dropping);
             }
         }

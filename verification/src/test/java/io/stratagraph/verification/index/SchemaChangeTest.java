@@ -179,6 +179,19 @@ class SchemaChangeTest {
         assertThat(front.find("value999")).containsExactly(999L);
     }
 
+    @Test
+    void backupHasAUniqueIndexInPlaceOfItsPlainSuccessorDuringAWidening() {
+        front.applySchema(UNIQUE_INDEX);
+        startChange(List.of(new SchemaSpec.Index("", KEY, IndexType.STRING, true), Front.STRING_INDEX));
+        BuildProgress progress = BuildProgress.of(false, "");
+        while (front.view.getMap().schema().listNeededDroppingIndexes().isEmpty()) {
+            assertThat(progress.done()).isFalse();
+            progress = front.advanceBuild(progress.continuation());
+        }
+
+        assertThat(front.beginBackup().schema().indexes()).containsExactly(UNIQUE_INDEX);
+    }
+
     private void startChange(List<SchemaSpec.Index> indexes) {
         front.run(() -> new SchemaStore(front.view).apply(new SchemaSpec(indexes, List.of()), ApplyOptions.ALLOW_DROP));
     }
