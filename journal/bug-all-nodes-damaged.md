@@ -14,4 +14,4 @@ that only one has may be a lost deletion. The missing intent record now names th
 **Cost.** One new message, from feature version 3. A partition has one replica fewer during each copy. If a damaged replica becomes the leader
 meanwhile, the copy has its damage; the closing comparison reports that, and the command can be repeated.
 
-**Tests.** `ReplicaComparisonTest`, with a node that stops during its refill.
+**Tests.** `ReplicaComparisonTest`, with a node that stops during its refill. `IntentLogTest` and `MapListenerFailureTest` for the message.

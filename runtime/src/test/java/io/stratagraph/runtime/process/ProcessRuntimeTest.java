@@ -14,7 +14,10 @@ import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.WriteBatch;
 import io.stratagraph.runtime.disk.RocksStore;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -28,12 +31,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -254,22 +253,33 @@ class ProcessRuntimeTest {
 
     @Test
     void failureIsVisibleToEveryThreadThatReportsOne() {
-        for (int round = 0; round < 20; round++) {
-            try (ProcessRuntime process = new ProcessRuntime(OPTIONS);
-                    ExecutorService threads = Executors.newFixedThreadPool(2)) {
-                Phaser start = new Phaser(2);
-                Supplier<Boolean> report = () -> {
-                    start.arriveAndAwaitAdvance();
-                    process.fail("disk is corrupt", null);
-                    return process.getFailure().isDone();
-                };
+        try (ProcessRuntime process = new ProcessRuntime(OPTIONS)) {
+            CompletableFuture<Boolean> isVisible = new CompletableFuture<>();
+            Thread secondReporter = new Thread(() -> {
+                process.fail("second failure", null);
+                isVisible.complete(process.getFailure().isDone());
+            });
+            // The first report logs this cause before it publishes the failure.
+            Throwable cause = new IllegalStateException() {
+                @Override
+                public void printStackTrace(PrintStream log) {
+                    secondReporter.start();
+                    while (!isVisible.isDone() && !isBlockedByCurrentThread(secondReporter)) {
+                        Thread.onSpinWait();
+                    }
+                }
+            };
 
-                assertThat(List.of(
-                                CompletableFuture.supplyAsync(report, threads),
-                                CompletableFuture.supplyAsync(report, threads)))
-                        .allMatch(CompletableFuture::join);
-            }
+            process.fail("first failure", cause);
+
+            assertThat(isVisible).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(true);
+            assertThat(process.getFailure()).isCompletedWithValue("first failure");
         }
+    }
+
+    private static boolean isBlockedByCurrentThread(Thread thread) {
+        ThreadInfo info = ManagementFactory.getThreadMXBean().getThreadInfo(thread.threadId());
+        return info != null && info.getLockOwnerId() == Thread.currentThread().threadId();
     }
 
     private static String sendGet(NodeAddress address, String path, String host) throws IOException {

@@ -1,6 +1,7 @@
 package io.stratagraph.storage.partition.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.IntentRecord;
@@ -68,6 +69,12 @@ class IntentLogTest {
         assertThat(log.isInMemory(log.getEnd() - 5)).isTrue();
         assertThat(log.isInMemory(log.getEnd() - 25)).isFalse();
         assertThat(listStoredValues()).allMatch(value -> value.length < 200_000);
+    }
+
+    @Test
+    void namesTheRemedyIfItsLastRecordIsMissing() {
+        assertThatThrownBy(() -> openLog(0, 5))
+                .hasMessageContainingAll("position=5 of partition=3", "empty data directory", "graph verify");
     }
 
     private IntentLog openLog(long trimmedPosition, long end) {
