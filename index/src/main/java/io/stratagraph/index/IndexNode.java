@@ -97,7 +97,7 @@ public final class IndexNode implements AutoCloseable {
                 .scheduleRepeating(ResidencyManager.UPDATE_INTERVAL_NANOS, () -> residency.update(listIndexes()));
     }
 
-    /** Returns whether every replica of this node has caught up and has all ready indexes. Thread-safe. */
+    /** Returns whether every replica of this node could serve searches at the last heartbeat or later. Thread-safe. */
     public boolean isReady() {
         return ready && isWarm;
     }
@@ -109,6 +109,7 @@ public final class IndexNode implements AutoCloseable {
 
     /** Returns the reason why {@code /health} must fail, if there is one. */
     public Optional<String> findHealthProblem() {
+        updateReadiness();
         return view.findHealthProblem(isReady());
     }
 
@@ -256,6 +257,7 @@ public final class IndexNode implements AutoCloseable {
                 .mapToLong(IndexPostings::getRetiredByteCount)
                 .sum());
         residentBytesGauge.set(residency.getResidentBytes());
+        updateReadiness();
         return new NodeStatus(isReady(), List.of(), lag, problems);
     }
 }

@@ -36,6 +36,9 @@ final class IntentPuller {
 
     static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Two seconds after an idle replica's poll was due, which is longer than an election. */
+    private static final long MAX_PULL_AGE_NANOS = MAX_POLL_INTERVAL_NANOS + TimeUnit.SECONDS.toNanos(2);
+
     /** A lone search pulls at once. Each further search in a round delays the next round, so that more share it. */
     private static final long ROUND_DELAY_PER_SEARCH_NANOS = TimeUnit.MICROSECONDS.toNanos(750);
 
@@ -158,9 +161,14 @@ final class IntentPuller {
         scheduleRound();
     }
 
-    /** Returns whether every partition has reported its log end since the start, so that the lag is meaningful. */
-    boolean hasContactedAll() {
-        return sources.stream().allMatch(source -> source.contacted);
+    /** Returns whether a pull from every partition has succeeded within {@link #MAX_PULL_AGE_NANOS}, so that the lag is meaningful. */
+    boolean hasRecentPulls() {
+        for (Source source : sources) {
+            if (!source.contacted || !source.progress.hasProgressWithin(MAX_PULL_AGE_NANOS)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Describes a partition from which no pull has succeeded for a long time. */

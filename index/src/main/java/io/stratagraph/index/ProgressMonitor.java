@@ -31,6 +31,10 @@ final class ProgressMonitor {
         cause = newCause;
     }
 
+    boolean hasProgressWithin(long periodNanos) {
+        return loop.getNanos() - progressNanos <= periodNanos;
+    }
+
     /** Describes the stall, if there is one. */
     Optional<String> findStall() {
         long seconds = TimeUnit.NANOSECONDS.toSeconds(loop.getNanos() - progressNanos);

@@ -42,8 +42,8 @@ import org.slf4j.LoggerFactory;
 final class ShardReplica implements IntentPuller.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
 
-    /** Above this the replica refuses searches, which another one serves sooner than it could catch up. */
-    private static final long MAX_SERVING_LAG = 16_384;
+    /** A front server repeats a refused search for longer than this, so a backlog that drains sooner fails none. */
+    private static final long MAX_READY_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final long WRITE_BACK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long FLUSH_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -64,8 +64,12 @@ final class ShardReplica implements IntentPuller.Listener {
     private final AuditTable audits;
     private final List<Cancellable> timers = new ArrayList<>();
     private @Nullable IndexBuilder builder;
-    /** Whether the replica has been within {@link #MAX_SERVING_LAG} of every log since it opened. */
+
+    /** Whether the last pull left the replica within {@link ReplicaStatus#MAX_SERVING_LAG} of recently reported log ends. */
     private boolean caughtUp;
+
+    /** When {@link #caughtUp} last held. */
+    private long caughtUpNanos;
 
     private boolean closed;
 
@@ -98,6 +102,7 @@ final class ShardReplica implements IntentPuller.Listener {
         this.storeReads = new StoreReadQueue(runtime.getLoop()::getNanos, keyValueStore);
         this.puller = new IntentPuller(runtime, view, store, followers.values(), this, metrics);
         this.audits = new AuditTable(runtime.getLoop(), store, this::getAppliedPositions);
+        this.caughtUpNanos = runtime.getLoop().getNanos() - MAX_READY_BACKLOG_NANOS;
     }
 
     void start() {
@@ -149,7 +154,7 @@ final class ShardReplica implements IntentPuller.Listener {
         if (findExpiry(request) != null || request.readTimestamp() <= getFreshTimestamp()) {
             return readPage(request);
         }
-        if (getLag() > MAX_SERVING_LAG) {
+        if (isLagging()) {
             throw createLagRefusal();
         }
         puller.requireFreshness(request.readTimestamp());
@@ -208,15 +213,19 @@ final class ShardReplica implements IntentPuller.Listener {
     @Override
     public void onProgress() {
         store.writeBackIfDue();
-        boolean lagging = getLag() > MAX_SERVING_LAG;
+        boolean lagging = isLagging();
         if (!searches.isEmpty()) {
             searches.serve(getFreshTimestamp(), runtime.getLoop().getNanos(), this::readPage);
             if (lagging) {
                 searches.failAll(createLagRefusal());
             }
         }
-        if (!caughtUp && !lagging && puller.hasContactedAll()) {
-            caughtUp = true;
+        boolean wasCaughtUp = caughtUp;
+        caughtUp = !lagging && puller.hasRecentPulls();
+        if (caughtUp) {
+            caughtUpNanos = runtime.getLoop().getNanos();
+        }
+        if (caughtUp != wasCaughtUp) {
             readinessListener.run();
         }
     }
@@ -226,9 +235,12 @@ final class ShardReplica implements IntentPuller.Listener {
         return !searches.isEmpty();
     }
 
-    /** Describes why the replica's pulls or its build make no progress. */
+    /** Describes why the replica's reads, its pulls or its build make no progress. */
     Optional<String> findStall() {
-        return puller.findStall().or(() -> builder == null ? Optional.empty() : builder.findStall());
+        return storeReads
+                .findStall()
+                .or(puller::findStall)
+                .or(() -> builder == null ? Optional.empty() : builder.findStall());
     }
 
     boolean hasPartitionsOf(ShardPlacement shard) {
@@ -243,8 +255,12 @@ final class ShardReplica implements IntentPuller.Listener {
         return audits;
     }
 
+    /** Returns whether the replica can serve a search of each ready index at a new snapshot. */
     boolean isReady() {
-        return caughtUp && !isRebuilding();
+        return (caughtUp || runtime.getLoop().getNanos() - caughtUpNanos < MAX_READY_BACKLOG_NANOS)
+                && puller.hasRecentPulls()
+                && storeReads.findStall().isEmpty()
+                && !isRebuilding();
     }
 
     ReplicaStatus getStatus() {
@@ -366,6 +382,10 @@ final class ShardReplica implements IntentPuller.Listener {
             builder.cancel();
             builder = null;
         }
+    }
+
+    private boolean isLagging() {
+        return getLag() > ReplicaStatus.MAX_SERVING_LAG;
     }
 
     private boolean isRebuilding() {

@@ -6,6 +6,7 @@ import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.KeyValueStore;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -24,14 +25,17 @@ final class StoreReadQueue {
      */
     static final long MAX_WAIT_MILLIS = 100;
 
+    /** Longer than a front server waits for a search. */
+    private static final long STALL_SECONDS = 2;
+
     private record QueuedRead<T>(Function<KeyValueReader, T> read, long queuedNanos, CompletableFuture<T> result) {}
 
     private final LongSupplier clockNanos;
     private final KeyValueStore store;
     private final Deque<QueuedRead<?>> queuedReads = new ArrayDeque<>();
 
-    /** {@code runningCount <= MAX_RUNNING_COUNT}, with equality while a read is queued. */
-    private int runningCount;
+    /** Oldest first. It has at most {@link #MAX_RUNNING_COUNT} entries, and that many while a read is queued. */
+    private final Deque<Long> runningStartNanos = new ArrayDeque<>();
 
     StoreReadQueue(LongSupplier clockNanos, KeyValueStore store) {
         this.clockNanos = clockNanos;
@@ -40,7 +44,7 @@ final class StoreReadQueue {
 
     /** The result completes on the loop. Throws {@code RETRYABLE} if the queue is full, and fails so after too long a wait. */
     <T> CompletableFuture<T> addRead(Function<KeyValueReader, T> read) {
-        if (runningCount < MAX_RUNNING_COUNT) {
+        if (runningStartNanos.size() < MAX_RUNNING_COUNT) {
             return startRead(read);
         }
         if (queuedReads.size() >= MAX_QUEUED_COUNT) {
@@ -50,6 +54,14 @@ final class StoreReadQueue {
         CompletableFuture<T> result = new CompletableFuture<>();
         queuedReads.add(new QueuedRead<>(read, clockNanos.getAsLong(), result));
         return result;
+    }
+
+    /** Describes a read that has been running for {@link #STALL_SECONDS} or longer. */
+    Optional<String> findStall() {
+        return Optional.ofNullable(runningStartNanos.peek())
+                .map(startNanos -> TimeUnit.NANOSECONDS.toSeconds(clockNanos.getAsLong() - startNanos))
+                .filter(seconds -> seconds >= STALL_SECONDS)
+                .map("a search has waited for this node's disk for %d s"::formatted);
     }
 
     private <T> void startUnlessExpired(QueuedRead<T> queued) {
@@ -62,10 +74,11 @@ final class StoreReadQueue {
     }
 
     private <T> CompletableFuture<T> startRead(Function<KeyValueReader, T> read) {
-        runningCount++;
+        long startNanos = clockNanos.getAsLong();
+        runningStartNanos.add(startNanos);
         return store.readAsync(() -> read.apply(store)).whenComplete((_, _) -> {
-            runningCount--;
-            while (runningCount < MAX_RUNNING_COUNT && !queuedReads.isEmpty()) {
+            runningStartNanos.remove(startNanos);
+            while (runningStartNanos.size() < MAX_RUNNING_COUNT && !queuedReads.isEmpty()) {
                 startUnlessExpired(queuedReads.remove());
             }
         });

@@ -11,6 +11,7 @@ import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.protocol.cluster.NodeStatus;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
 import io.stratagraph.protocol.cluster.ShardPlacement;
+import io.stratagraph.protocol.index.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives the result of {@code cluster status} from the heartbeats of the nodes. */
 final class StatusReports {
-    /** An index replica that is further behind than this needs attention. */
+    /** An index node that is further behind than this needs attention even if it is ready. */
     private static final long MAX_NORMAL_INDEX_LAG = 100_000;
 
     private StatusReports() {}
@@ -94,7 +95,7 @@ final class StatusReports {
         NodeInfo node = report.node();
         NodeStatus status = Objects.requireNonNullElse(liveStatus, NodeStatus.of(false));
         Decommission.State decommission = map.findDecommissionState(node.name());
-        if (status.indexLag() > MAX_NORMAL_INDEX_LAG) {
+        if (status.indexLag() > (status.ready() ? MAX_NORMAL_INDEX_LAG : ReplicaStatus.MAX_SERVING_LAG)) {
             attention.add(
                     "%s is %d index updates behind. It catches up by itself; check its CPU and disk if the lag grows."
                             .formatted(node.name(), status.indexLag()));

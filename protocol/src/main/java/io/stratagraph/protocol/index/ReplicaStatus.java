@@ -17,4 +17,7 @@ public record ReplicaStatus(
         long lagRecordCount,
         List<Integer> builtIndexIds,
         boolean rebuilding,
-        long scannedPostingCount) {}
+        long scannedPostingCount) {
+    /** Above this {@code lagRecordCount} a replica refuses searches, which another one serves sooner than it could catch up. */
+    public static final long MAX_SERVING_LAG = 16_384;
+}

@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** Simulated storage nodes, three by default, and shards of two replicas: {@code index1} and {@code index2} hold shard 0. */
 public final class IndexCluster {
@@ -80,7 +81,11 @@ public final class IndexCluster {
     }
 
     void startIndexNode(SimulatedNode node) {
-        NodeRuntime runtime = startRuntime(node);
+        startIndexNode(node, UnaryOperator.identity());
+    }
+
+    void startIndexNode(SimulatedNode node, UnaryOperator<NodeRuntime> runtimeDecorator) {
+        NodeRuntime runtime = runtimeDecorator.apply(startRuntime(node));
         IndexNode process = new IndexNode(runtime, createConfig(node, NodeRole.INDEX));
         indexProcesses.put(node.getName(), process);
         runtime.getLoop().execute(process::start);
@@ -104,6 +109,10 @@ public final class IndexCluster {
                 .isLeaderReady();
         simulation.runUntil(() -> storageNodes.stream().anyMatch(leads));
         return storageNodes.stream().filter(leads).findFirst().orElseThrow();
+    }
+
+    IndexNode getIndexProcess(SimulatedNode node) {
+        return indexProcesses.get(node.getName());
     }
 
     NodeRuntime getRuntime(String nodeName) {
