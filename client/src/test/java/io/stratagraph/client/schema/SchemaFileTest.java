@@ -157,6 +157,7 @@ class SchemaFileTest {
             indexes: [{label: !!int a, property: b, type: ip}]      | invalid YAML
             edge_order: [{label: a, property: b}, {label: a, property: c}] | two edge orders
             indexes: [{label: , property: b, type: ip}]             | expected a name
+            indexes: [{property: "a\\ud83d", type: ip}]             | unpaired UTF-16 surrogate
             expiry: [{element: node, label: a, property: b, after: 1d}] | expected vertex or edge
             expiry: [{element: edge, label: a, property: b, after: 90}] | after='90'; expected a whole number and the unit
             expiry: [{element: edge, label: a, property: b, after: -1d}] | after='-1d'

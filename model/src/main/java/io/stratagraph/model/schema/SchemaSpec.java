@@ -1,6 +1,7 @@
 package io.stratagraph.model.schema;
 
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.UnicodeText;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -32,6 +33,9 @@ public record SchemaSpec(List<Index> indexes, List<EdgeOrder> edgeOrders, List<E
         // The manifest of a backup by release 0.1.0 lacks this field.
         expiryRules = Objects.requireNonNullElse(expiryRules, List.of());
         checkExpiryRules(expiryRules);
+        indexes.forEach(index -> checkNames(index.label(), index.property()));
+        edgeOrders.forEach(order -> checkNames(order.label(), order.property()));
+        expiryRules.forEach(rule -> checkNames(rule.label(), rule.property()));
         if (indexes.size() > MAX_INDEX_COUNT) {
             throw StratagraphException.invalidRequest(
                     "indexCount=%d exceeds maxIndexCount=%d".formatted(indexes.size(), MAX_INDEX_COUNT));
@@ -96,6 +100,11 @@ public record SchemaSpec(List<Index> indexes, List<EdgeOrder> edgeOrders, List<E
     private boolean isBeingReplaced(IndexDefinition existing) {
         return !existing.isBuilding()
                 && indexes.stream().anyMatch(index -> existing.covers(index.label(), index.property()));
+    }
+
+    private static void checkNames(String label, String property) {
+        UnicodeText.requireWellFormed(label);
+        UnicodeText.requireWellFormed(property);
     }
 
     private static void checkExpiryRules(List<ExpiryRule> rules) {
