@@ -13,7 +13,13 @@ unknown outcome.
 reports an unknown outcome of its first request. Preconditions in the requests were not chosen, since 0.2.0 refuses unknown
 fields.
 
+The same tester suspected `graph repair` and `cluster upgrade finalize`. Both, and also `node decommission` and `cluster recover`, ignored
+a disconnect on the server. They now check for it just before each change; a repair does so before each batch and each discarded replica. The
+repairs and the finalization also send `Expect: 100-continue`, with `{}` as the body if they have none.
+
 **Cost.** One more round trip per request. A server that is paused just after it asked for the body, behind a proxy that does
 not pass the disconnect on, can still run the request late.
 
-**Test.** `ExpiryTest.runsNoCommandWhoseClientDisconnectedWhileTheFrontServerWasPaused`, `VertexCommandTest`.
+**Test.** `ExpiryTest.runsNoCommandWhoseClientDisconnectedWhileTheFrontServerWasPaused`, `VertexCommandTest`,
+`OperatorCommandFaultTest`, `ReplicaComparisonTest.cancelledRepairChangesNothing` and
+`AdminClientTest.completesNoFinalizationRequestUntilTheServerAsksForItsBody`.

@@ -18,6 +18,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
@@ -59,7 +60,11 @@ public final class AdminClient {
                     AdminProtocol.DROP_VERTEX,
                     AdminProtocol.APPLY_SCHEMA,
                     AdminProtocol.DECOMMISSION_NODE,
-                    AdminProtocol.RECOVER_PARTITIONS)
+                    AdminProtocol.RECOVER_PARTITIONS,
+                    AdminProtocol.FINALIZE_UPGRADE,
+                    AdminProtocol.REPAIR_INDEX,
+                    AdminProtocol.REPAIR_GRAPH,
+                    AdminProtocol.REFILL_AND_REPAIR_GRAPH)
             .map(method -> "/admin/" + method.name())
             .collect(Collectors.toUnmodifiableSet());
 
@@ -195,12 +200,15 @@ public final class AdminClient {
     }
 
     private HttpRequest createRequest(String path, String contentType, byte[] body, @Nullable Duration timeout) {
+        boolean isDestructive = DESTRUCTIVE_PATHS.contains(path);
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(scheme + "://" + endpoint + path))
                 .header("Content-Type", contentType)
                 .header("Accept", PLAIN_JSON)
                 .header(AdminProtocol.VERSION_HEADER, AdminProtocol.VERSIONS.toString())
-                .expectContinue(DESTRUCTIVE_PATHS.contains(path))
-                .POST(HttpRequest.BodyPublishers.ofByteArray(body));
+                .expectContinue(isDestructive)
+                // Without a body, the request would be complete before the server has asked for one.
+                .POST(HttpRequest.BodyPublishers.ofByteArray(
+                        isDestructive && body.length == 0 ? Json.toBytes(Map.of()) : body));
         if (timeout != null) {
             request.timeout(timeout);
         }

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpServer;
 import io.stratagraph.model.CommandException;
+import io.stratagraph.protocol.admin.AdminProtocol;
 import io.stratagraph.protocol.admin.Json;
 import io.stratagraph.protocol.cluster.MajorityRecovery;
 import io.stratagraph.protocol.cluster.Outage;
@@ -72,6 +74,22 @@ class AdminClientTest {
 
             assertThat(response).asString(UTF_8).isEqualTo("done");
         }
+    }
+
+    @Test
+    void completesNoFinalizationRequestUntilTheServerAsksForItsBody() {
+        Queue<Headers> requestHeaders = new ConcurrentLinkedQueue<>();
+        server.createContext("/admin/" + AdminProtocol.FINALIZE_UPGRADE.name(), exchange -> {
+            try (exchange) {
+                requestHeaders.add(exchange.getRequestHeaders());
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write(Json.toBytes(new AdminProtocol.UpgradeResult(3)));
+            }
+        });
+
+        assertThat(client.call(AdminProtocol.FINALIZE_UPGRADE).featureVersion()).isEqualTo(3);
+        assertThat(requestHeaders.element().getFirst("Expect")).isEqualToIgnoringCase("100-continue");
+        assertThat(requestHeaders.element().getFirst("Content-Length")).asInt().isPositive();
     }
 
     @Test

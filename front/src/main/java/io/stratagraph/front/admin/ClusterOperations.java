@@ -32,11 +32,15 @@ public final class ClusterOperations {
                         AdminProtocol.FIND_OUTAGES,
                         Role.READ,
                         () -> view.createMajorityRecovery().findOutages()),
-                JsonOperation.of(
+                JsonOperation.ofCancellable(
                         AdminProtocol.RECOVER_PARTITIONS,
                         Role.ADMIN,
-                        request -> view.createMajorityRecovery().validateAndPoll(request)),
-                JsonOperation.of(AdminProtocol.FINALIZE_UPGRADE, Role.ADMIN, () -> finalizeUpgrade(view)),
+                        (request, cancellationCheck) ->
+                                view.createMajorityRecovery().validateAndPoll(request, cancellationCheck)),
+                JsonOperation.ofCancellable(
+                        AdminProtocol.FINALIZE_UPGRADE,
+                        Role.ADMIN,
+                        cancellationCheck -> finalizeUpgrade(view, cancellationCheck)),
                 JsonOperation.ofText(AdminProtocol.DECOMMISSION_NODE, Role.ADMIN, view::decommissionNode));
     }
 
@@ -60,9 +64,14 @@ public final class ClusterOperations {
                         .toList());
     }
 
-    @SuppressWarnings("NullAway") // null is the only value of Void.
     public static CompletableFuture<AdminProtocol.UpgradeResult> finalizeUpgrade(ClusterView view) {
-        return view.callAcrossLeaders(MetadataProtocol.FINALIZE_UPGRADE, null)
+        return finalizeUpgrade(view, () -> {});
+    }
+
+    @SuppressWarnings("NullAway") // null is the only value of Void.
+    private static CompletableFuture<AdminProtocol.UpgradeResult> finalizeUpgrade(
+            ClusterView view, Runnable cancellationCheck) {
+        return view.callAcrossLeaders(MetadataProtocol.FINALIZE_UPGRADE, null, cancellationCheck)
                 .thenApply(AdminProtocol.UpgradeResult::new);
     }
 }

@@ -20,46 +20,53 @@ public final class JsonOperation {
     /** Creates a command that ignores the request body. */
     public static <R> AdminOperation of(
             AdminMethod<Void, R> method, Role requiredRole, Supplier<CompletableFuture<R>> handler) {
-        return createOperation(method, requiredRole, _ -> handler.get());
+        return createOperation(method, requiredRole, (_, _) -> handler.get());
     }
 
     /** Creates a command whose request must have every component of its record. */
     public static <Q extends Record, R> AdminOperation of(
             AdminMethod<Q, R> method, Role requiredRole, Function<Q, CompletableFuture<R>> handler) {
         return createOperation(
-                method, requiredRole, body -> handler.apply(parseRequest(method.name(), body, method.requestType())));
+                method,
+                requiredRole,
+                (body, _) -> handler.apply(parseRequest(method.name(), body, method.requestType())));
     }
 
     /** Like {@link #of}. {@code handler} also gets a check that throws once the client has disconnected, to run before each change. */
     public static <Q extends Record, R> AdminOperation ofCancellable(
             AdminMethod<Q, R> method, Role requiredRole, BiFunction<Q, Runnable, CompletableFuture<R>> handler) {
-        return new AdminOperation(
-                method.name(),
+        return createOperation(
+                method,
                 requiredRole,
-                (body, context) -> handler.apply(
-                                parseRequest(method.name(), body, method.requestType()), context::throwIfCancelled)
-                        .thenApply(Json::toBytes));
+                (body, cancellationCheck) ->
+                        handler.apply(parseRequest(method.name(), body, method.requestType()), cancellationCheck));
     }
 
     /** Like the other {@code ofCancellable}, for a command that ignores the request body. */
     public static <R> AdminOperation ofCancellable(
             AdminMethod<Void, R> method, Role requiredRole, Function<Runnable, CompletableFuture<R>> handler) {
-        return new AdminOperation(
-                method.name(),
-                requiredRole,
-                (_, context) -> handler.apply(context::throwIfCancelled).thenApply(Json::toBytes));
+        return createOperation(method, requiredRole, (_, cancellationCheck) -> handler.apply(cancellationCheck));
     }
 
-    /** Creates a command of which only the response is JSON. */
+    /** Like {@code ofCancellable}, for a command of which only the response is JSON. */
     static <R> AdminOperation ofText(
-            AdminMethod<String, R> method, Role requiredRole, Function<String, CompletableFuture<R>> handler) {
-        return createOperation(method, requiredRole, body -> handler.apply(new String(body, StandardCharsets.UTF_8)));
+            AdminMethod<String, R> method,
+            Role requiredRole,
+            BiFunction<String, Runnable, CompletableFuture<R>> handler) {
+        return createOperation(
+                method,
+                requiredRole,
+                (body, cancellationCheck) ->
+                        handler.apply(new String(body, StandardCharsets.UTF_8), cancellationCheck));
     }
 
     private static <R> AdminOperation createOperation(
-            AdminMethod<?, R> method, Role requiredRole, Function<byte[], CompletableFuture<R>> handler) {
+            AdminMethod<?, R> method, Role requiredRole, BiFunction<byte[], Runnable, CompletableFuture<R>> handler) {
         return new AdminOperation(
-                method.name(), requiredRole, body -> handler.apply(body).thenApply(Json::toBytes));
+                method.name(),
+                requiredRole,
+                (body, context) ->
+                        handler.apply(body, context::throwIfCancelled).thenApply(Json::toBytes));
     }
 
     private static <Q> Q parseRequest(String name, byte[] request, Class<Q> requestType) {

@@ -30,7 +30,7 @@ class GraphOperationsTest {
     }
 
     private static byte[] runOperation(AuditReport report, byte[] body) {
-        return GraphOperations.createOperation("graph/verify", () -> CompletableFuture.completedFuture(report))
+        return GraphOperations.createOperation("graph/verify", _ -> CompletableFuture.completedFuture(report))
                 .handler()
                 .apply(body, null)
                 .join();

@@ -69,17 +69,28 @@ public final class GraphAudit {
         return new GraphAudit(runtime, view, false, true, view::getSnapshotTimestamp).checkReplicasAndInvariants();
     }
 
-    /** Repairs and reports the differences. An edge with one half gets the other. */
-    public static CompletableFuture<AuditReport> repairGraph(NodeRuntime runtime, ClusterView view) {
-        return new GraphAudit(runtime, view, true, true, view::getSnapshotTimestamp).checkReplicasAndInvariants();
+    /**
+     * Repairs and reports the differences. An edge with one half gets the other.
+     *
+     * @param cancellationCheck runs before each scan and each batch of repairs, and may throw
+     */
+    public static CompletableFuture<AuditReport> repairGraph(
+            NodeRuntime runtime, ClusterView view, Runnable cancellationCheck) {
+        Supplier<CompletableFuture<Long>> timestampSource =
+                () -> view.getSnapshotTimestamp().thenApply(timestamp -> {
+                    cancellationCheck.run();
+                    return timestamp;
+                });
+        return new GraphAudit(runtime, view, true, true, timestampSource).checkReplicasAndInvariants();
     }
 
     /** Like {@link #repairGraph}, after a {@link ReplicaRefill}. The records that only a damaged replica has are lost. */
-    public static CompletableFuture<AuditReport> refillAndRepairGraph(NodeRuntime runtime, ClusterView view) {
+    public static CompletableFuture<AuditReport> refillAndRepairGraph(
+            NodeRuntime runtime, ClusterView view, Runnable cancellationCheck) {
         return new GraphAudit(runtime, view, false, true, view::getSnapshotTimestamp)
                 .compareReplicas()
-                .thenCompose(replicas -> ReplicaRefill.refillReplicas(runtime, view, replicas))
-                .thenCompose(_ -> repairGraph(runtime, view));
+                .thenCompose(replicas -> ReplicaRefill.refillReplicas(runtime, view, replicas, cancellationCheck))
+                .thenCompose(_ -> repairGraph(runtime, view, cancellationCheck));
     }
 
     /**

@@ -34,15 +34,17 @@ final class ReplicaRefill {
 
     private final NodeRuntime runtime;
     private final ClusterView view;
+    private final Runnable cancellationCheck;
     private final int partition;
     private final List<String> sourceNodes;
     private final List<String> damagedNodes;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private int refusalCount;
 
-    private ReplicaRefill(NodeRuntime runtime, ClusterView view, Mismatch mismatch) {
+    private ReplicaRefill(NodeRuntime runtime, ClusterView view, Mismatch mismatch, Runnable cancellationCheck) {
         this.runtime = runtime;
         this.view = view;
+        this.cancellationCheck = cancellationCheck;
         this.partition = mismatch.partition();
         this.sourceNodes = chooseSources(mismatch).stream().map(Digest::node).toList();
         this.damagedNodes = new ArrayList<>(mismatch.damaged().stream()
@@ -51,8 +53,9 @@ final class ReplicaRefill {
                 .toList());
     }
 
-    /** Refills one partition after another. */
-    static CompletableFuture<Void> refillReplicas(NodeRuntime runtime, ClusterView view, ReplicaReport report) {
+    /** Refills one partition after another. {@code cancellationCheck}, which may throw, runs before each discard. */
+    static CompletableFuture<Void> refillReplicas(
+            NodeRuntime runtime, ClusterView view, ReplicaReport report, Runnable cancellationCheck) {
         if (!view.getMap().featureVersion().includes(FeatureVersion.SEARCH_VALIDATION)) {
             throw StratagraphException.invalidRequest("Run `cluster upgrade finalize` before replicas are replaced");
         }
@@ -65,7 +68,7 @@ final class ReplicaRefill {
         for (Mismatch mismatch : report.mismatches()) {
             if (!chooseSources(mismatch).isEmpty()) {
                 result = result.thenCompose(_ -> {
-                    ReplicaRefill refill = new ReplicaRefill(runtime, view, mismatch);
+                    ReplicaRefill refill = new ReplicaRefill(runtime, view, mismatch, cancellationCheck);
                     refill.pollReplicas();
                     return refill.completion;
                 });
@@ -123,6 +126,7 @@ final class ReplicaRefill {
         if (next.isEmpty()) {
             return CompletableFuture.completedFuture(true);
         }
+        cancellationCheck.run();
         String node = next.get();
         return callNode(node, GraphAuditMethods.DISCARD_REPLICA, new DiscardRequest(partition, sourceNodes))
                 .thenApply(isDiscarded -> {

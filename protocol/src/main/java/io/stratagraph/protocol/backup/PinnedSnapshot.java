@@ -30,6 +30,11 @@ public record PinnedSnapshot(long id, long timestamp, List<List<String>> holders
     private static final long PIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long FIRST_PIN_ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+    /** A follower refuses the pins that are waiting when the schema or the leader changes. */
+    private static final int MAX_FOLLOWER_ATTEMPT_COUNT = 3;
+
+    private static final long FOLLOWER_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     /** Pins the leader of every partition at {@code timestamp}, or none. */
     public static CompletableFuture<PinnedSnapshot> pinAllPartitions(
             NodeRuntime runtime, ClusterView view, long timestamp) {
@@ -66,7 +71,7 @@ public record PinnedSnapshot(long id, long timestamp, List<List<String>> holders
                 PinRequest request = new PinRequest(id, placement.id(), epoch, timestamp, true);
                 placement
                         .replicas()
-                        .forEach(nodeName -> responses.add(tryPinReplica(runtime, view, nodeName, request)));
+                        .forEach(nodeName -> responses.add(tryPinReplica(runtime, view, nodeName, request, 1)));
             }
             holders.add(Futures.collectAll(responses).thenApply(PinnedSnapshot::listHolders));
         }
@@ -80,13 +85,18 @@ public record PinnedSnapshot(long id, long timestamp, List<List<String>> holders
     }
 
     private static CompletableFuture<PinResponse> tryPinReplica(
-            NodeRuntime runtime, ClusterView view, String nodeName, PinRequest request) {
+            NodeRuntime runtime, ClusterView view, String nodeName, PinRequest request, int attemptNumber) {
         return Futures.callSafely(() -> runtime.getRpc()
                         .call(
                                 view.getRouter().getAddress(nodeName),
                                 BackupMethods.PIN,
                                 request,
                                 FIRST_PIN_ATTEMPT_TIMEOUT_NANOS))
+                .thenCompose(response -> response.isPinned() || attemptNumber == MAX_FOLLOWER_ATTEMPT_COUNT
+                        ? CompletableFuture.completedFuture(response)
+                        : runtime.getLoop()
+                                .delay(FOLLOWER_RETRY_DELAY_NANOS)
+                                .thenCompose(_ -> tryPinReplica(runtime, view, nodeName, request, attemptNumber + 1)))
                 .exceptionally(_ -> new PinResponse(false, null));
     }
 

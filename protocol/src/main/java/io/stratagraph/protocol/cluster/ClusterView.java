@@ -301,13 +301,20 @@ public final class ClusterView implements AutoCloseable {
 
     /** Like {@link #callMetadataLeader}, and repeats a failed call if another node has become the leader meanwhile. */
     public <Q, R> CompletableFuture<R> callAcrossLeaders(RpcMethod<Q, R> method, Q request) {
+        return callAcrossLeaders(method, request, () -> {});
+    }
+
+    /** Runs {@code cancellationCheck}, which may throw, before each call. */
+    public <Q, R> CompletableFuture<R> callAcrossLeaders(
+            RpcMethod<Q, R> method, Q request, Runnable cancellationCheck) {
         return getTimestamp().thenCompose(_ -> {
+            cancellationCheck.run();
             String leaderName = timestamps.getLeaderName();
             return callKnownLeader(method, request, LEADER_CALL_TIMEOUT_NANOS)
                     .exceptionallyCompose(error -> getTimestamp()
                             .thenCompose(_ -> Objects.equals(leaderName, timestamps.getLeaderName())
                                     ? CompletableFuture.failedFuture(error)
-                                    : callAcrossLeaders(method, request)));
+                                    : callAcrossLeaders(method, request, cancellationCheck)));
         });
     }
 
@@ -316,7 +323,14 @@ public final class ClusterView implements AutoCloseable {
      * MajorityRecovery} has resumed all of its partitions.
      */
     public CompletableFuture<DecommissionProgress> decommissionNode(String nodeName) {
-        return callMetadataLeader(MetadataProtocol.DECOMMISSION, nodeName);
+        return decommissionNode(nodeName, () -> {});
+    }
+
+    /** Runs {@code cancellationCheck}, which may throw, before the request is sent. */
+    public CompletableFuture<DecommissionProgress> decommissionNode(String nodeName, Runnable cancellationCheck) {
+        return getTimestamp()
+                .thenRun(cancellationCheck)
+                .thenCompose(_ -> callKnownLeader(MetadataProtocol.DECOMMISSION, nodeName, LEADER_CALL_TIMEOUT_NANOS));
     }
 
     public MajorityRecovery createMajorityRecovery() {

@@ -75,11 +75,15 @@ public final class MajorityRecovery {
         return round.collectInventories().thenCompose(_ -> round.resumePartitions());
     }
 
-    /** Like {@link #poll}, but fails without an effect if one of the lost nodes cannot be decommissioned together with the others. */
-    public CompletableFuture<Progress> validateAndPoll(Request request) {
+    /**
+     * Like {@link #poll}, but fails without an effect if one of the lost nodes cannot be decommissioned together with the others,
+     * or if {@code cancellationCheck} throws.
+     */
+    public CompletableFuture<Progress> validateAndPoll(Request request, Runnable cancellationCheck) {
         Round round = new Round(request);
         return round.collectInventories()
                 .thenCompose(_ -> round.validateLostNodes())
+                .thenRun(cancellationCheck)
                 .thenCompose(_ -> round.resumePartitions());
     }
 
@@ -95,6 +99,7 @@ public final class MajorityRecovery {
         /** Whether {@code map} is that of a serving metadata leader. Until then, data partitions are only reported. */
         private boolean isMapCurrent;
 
+        /** The serving metadata leader that was asked for its map. */
         private @Nullable String metadataLeaderName;
 
         /** Whether a storage node has a stored map. They are asked only while the metadata partition does not serve. */
@@ -168,7 +173,7 @@ public final class MajorityRecovery {
                         && sendsWaivers
                         && partition == ClusterMap.METADATA_PARTITION
                         && !(isMapCurrent && map.isPlaced())) {
-                    outage = new Outage(List.of(partition), Outage.Cause.MAP_MISSING, List.of(), List.of());
+                    outage = new Outage(List.of(partition), Outage.Cause.MAP_MISSING, listSilentLeader(), List.of());
                 }
                 if (outage != null) {
                     outage = includeUnlistedNodes(outage, expelledNodes);
@@ -193,6 +198,7 @@ public final class MajorityRecovery {
         CompletableFuture<Progress> reviewLoss(Progress progress, boolean waitsForCheck) {
             if (!progress.outages().isEmpty()
                     || metadataLeaderName == null
+                    || !isMapCurrent
                     || !map.featureVersion().includes(FeatureVersion.SEARCH_VALIDATION)
                     || !(waitsForCheck || map.recovery().phase() == Recovery.Phase.CHECKING)) {
                 return CompletableFuture.completedFuture(progress);
@@ -333,12 +339,20 @@ public final class MajorityRecovery {
                     .filter(replica -> replica.partition() == ClusterMap.METADATA_PARTITION && replica.isServing())
                     .filter(replica -> !view.isExpelled(replica.nodeName()))
                     .max(Replica.LOG_ORDER)
-                    .map(leader -> callNode(leader.nodeName(), MetadataProtocol.GET_STATUS, status -> {
-                        map = status.map();
-                        isMapCurrent = true;
-                        metadataLeaderName = leader.nodeName();
-                    }))
+                    .map(leader -> fetchLeaderMap(leader.nodeName()))
                     .orElseGet(this::fetchStoredMaps);
+        }
+
+        private CompletableFuture<Void> fetchLeaderMap(String leaderName) {
+            metadataLeaderName = leaderName;
+            return callNode(leaderName, MetadataProtocol.GET_STATUS, status -> {
+                map = status.map();
+                isMapCurrent = true;
+            });
+        }
+
+        private List<String> listSilentLeader() {
+            return metadataLeaderName == null || isMapCurrent ? List.of() : List.of(metadataLeaderName);
         }
 
         /** A front server that has restarted has no map, and knows only the configured voters. */

@@ -14,7 +14,10 @@ public record Outage(List<Integer> partitions, Cause cause, List<String> unreach
     public enum Cause {
         /** An election or a catch-up is in progress. */
         RESUMING,
-        /** The metadata leader has no placement: the cluster is new, or empty disks have just created the group again. */
+        /**
+         * The metadata leader has no placement: the cluster is new, or empty disks have just created the group again. If it is
+         * among the unreachable nodes, it has not returned its map.
+         */
         MAP_MISSING,
         /** A majority is intact, but has restarted and waits for the unreachable nodes. */
         MINORITY_UNREACHABLE,
@@ -47,7 +50,8 @@ public record Outage(List<Integer> partitions, Cause cause, List<String> unreach
                 concernsOldDisks()
                         ? "Acknowledged writes may be missing because of old disks in"
                         : "A majority of the replicas is lost in";
-            case MAP_MISSING -> "There is no cluster map in";
+            case MAP_MISSING ->
+                unreachableNodes.isEmpty() ? "There is no cluster map in" : "The leader did not respond in";
             default -> "There is no leader in";
         };
         return "%s %s%s."
@@ -59,7 +63,9 @@ public record Outage(List<Integer> partitions, Cause cause, List<String> unreach
         String names = String.join(" ", unreachableNodes);
         String advice = switch (cause) {
             case RESUMING -> "An election is in progress; no action is needed.";
-            case MAP_MISSING -> "Start all storage and index nodes.";
+            case MAP_MISSING ->
+                "Start all storage and index nodes"
+                        + (unreachableNodes.isEmpty() ? "." : ", and check the links to them.");
             case MINORITY_UNREACHABLE ->
                 "Start the unreachable nodes, or run `node decommission %s` if they are gone for good."
                         .formatted(names);

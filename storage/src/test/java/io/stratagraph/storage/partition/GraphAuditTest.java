@@ -54,7 +54,8 @@ class GraphAuditTest {
         cluster.runForMillis(seed % 2 * 5000);
 
         AuditReport found = cluster.await(client.submit(() -> GraphAudit.verifyGraph(client.runtime, client.view)));
-        AuditReport repaired = cluster.await(client.submit(() -> GraphAudit.repairGraph(client.runtime, client.view)));
+        AuditReport repaired =
+                cluster.await(client.submit(() -> GraphAudit.repairGraph(client.runtime, client.view, () -> {})));
         AuditReport remaining = cluster.await(client.submit(() -> GraphAudit.verifyGraph(client.runtime, client.view)));
 
         // Of two holders without a claim, one becomes the second holder only when the other is repaired.

@@ -78,7 +78,8 @@ class ReplicaComparisonTest {
         SimulatedNode node = isLeader ? leader : cluster.getOtherNodes(leader).getFirst();
         deleteFirstKey(node, 0, space);
 
-        AuditReport repair = cluster.await(client.submit(() -> GraphAudit.repairGraph(client.runtime, client.view)));
+        AuditReport repair =
+                cluster.await(client.submit(() -> GraphAudit.repairGraph(client.runtime, client.view, () -> {})));
 
         assertThat(repair.hasDamagedReplicas()).isTrue();
         ReplicaReport replicas = verifyGraph().replicas();
@@ -237,14 +238,31 @@ class ReplicaComparisonTest {
 
         deleteFirstKey(cluster.nodes.get(1), 0, VERTEX_SPACE);
 
-        assertThatThrownBy(
-                        () -> cluster.await(client.submit(() -> GraphAudit.repairGraph(client.runtime, client.view))))
+        assertThatThrownBy(() -> cluster.await(
+                        client.submit(() -> GraphAudit.repairGraph(client.runtime, client.view, () -> {}))))
                 .hasMessageContaining("nodes=[storage3]");
         assertThat(verifyGraph().edgeHalfCount()).isEqualTo(2 * VERTEX_COUNT);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void cancelledRepairChangesNothing(int damagedNodeCount) {
+        cluster.nodes.subList(0, damagedNodeCount).forEach(node -> deleteFirstKey(node, 0, VERTEX_SPACE));
+        AuditReport expected = verifyGraph();
+        assertThat(expected.hasDamagedReplicas() || expected.hasDifferences()).isTrue();
+
+        assertThatThrownBy(() -> cluster.await(
+                        client.submit(() -> GraphAudit.refillAndRepairGraph(client.runtime, client.view, () -> {
+                            throw new IllegalStateException("the client has disconnected");
+                        }))))
+                .hasMessageContaining("the client has disconnected");
+
+        cluster.runForMillis(5_000);
+        assertThat(verifyGraph()).isEqualTo(expected);
+    }
+
     private CompletableFuture<AuditReport> startRefill() {
-        return client.submit(() -> GraphAudit.refillAndRepairGraph(client.runtime, client.view));
+        return client.submit(() -> GraphAudit.refillAndRepairGraph(client.runtime, client.view, () -> {}));
     }
 
     private AuditReport verifyGraph() {
