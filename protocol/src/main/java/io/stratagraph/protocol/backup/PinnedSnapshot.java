@@ -7,6 +7,7 @@ import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
+import io.stratagraph.protocol.cluster.ReplicaMonitor;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /**
  * A snapshot of all partitions that storage nodes keep under {@code id}.
@@ -30,7 +32,7 @@ public record PinnedSnapshot(long id, long timestamp, List<List<String>> holders
     private static final long PIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long FIRST_PIN_ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-    /** A follower refuses the pins that are waiting when the schema or the leader changes. */
+    /** A follower refuses the pins that are waiting when the schema or the leader changes, and a rebooted one resets the old connection. */
     private static final int MAX_FOLLOWER_ATTEMPT_COUNT = 3;
 
     private static final long FOLLOWER_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -92,12 +94,19 @@ public record PinnedSnapshot(long id, long timestamp, List<List<String>> holders
                                 BackupMethods.PIN,
                                 request,
                                 FIRST_PIN_ATTEMPT_TIMEOUT_NANOS))
-                .thenCompose(response -> response.isPinned() || attemptNumber == MAX_FOLLOWER_ATTEMPT_COUNT
-                        ? CompletableFuture.completedFuture(response)
-                        : runtime.getLoop()
-                                .delay(FOLLOWER_RETRY_DELAY_NANOS)
-                                .thenCompose(_ -> tryPinReplica(runtime, view, nodeName, request, attemptNumber + 1)))
-                .exceptionally(_ -> new PinResponse(false, null));
+                .handle((response, error) -> {
+                    PinResponse result = error == null ? response : new PinResponse(false, null);
+                    boolean isFinal = result.isPinned()
+                            || attemptNumber == MAX_FOLLOWER_ATTEMPT_COUNT
+                            || (error != null && ReplicaMonitor.isTimeout(Futures.unwrap(error)));
+                    return isFinal
+                            ? CompletableFuture.completedFuture(result)
+                            : runtime.getLoop()
+                                    .delay(FOLLOWER_RETRY_DELAY_NANOS)
+                                    .thenCompose(
+                                            _ -> tryPinReplica(runtime, view, nodeName, request, attemptNumber + 1));
+                })
+                .thenCompose(Function.identity());
     }
 
     /** {@code responses} begins with the leader's, which may have come through a relay. Reads take no relay. */
