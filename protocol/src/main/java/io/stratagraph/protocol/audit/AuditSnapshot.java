@@ -40,6 +40,7 @@ final class AuditSnapshot {
     private static final long FIRST_READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
     private static final long MAX_READ_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
     private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
+    private static final long UNPINNED_PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Rpc rpc;
     private final ClusterView view;
@@ -105,6 +106,23 @@ final class AuditSnapshot {
 
     boolean isPinned(int partition, String nodeName) {
         return pinned.holders().get(partition).contains(nodeName);
+    }
+
+    /** Returns whether a node responds although one of its replicas has no pin. */
+    @SuppressWarnings("NullAway") // null is the only value of Void.
+    CompletableFuture<Boolean> probeUnpinnedNodes() {
+        return Futures.collectAll(map.partitions().stream()
+                        .flatMap(partition ->
+                                partition.replicas().stream().filter(node -> !isPinned(partition.id(), node)))
+                        .distinct()
+                        .map(node -> Futures.callSafely(() -> rpc.call(
+                                        view.getRouter().getAddress(node),
+                                        MetadataProtocol.PROBE_NODE,
+                                        null,
+                                        UNPINNED_PROBE_TIMEOUT_NANOS))
+                                .handle((name, _) -> node.equals(name)))
+                        .toList())
+                .thenApply(results -> results.contains(true));
     }
 
     /** Runs {@code scans} in turn on the replica of {@code partition} on {@code nodeName}. A failed call is not converted. */

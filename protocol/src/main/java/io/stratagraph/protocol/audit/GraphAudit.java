@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -39,6 +40,8 @@ public final class GraphAudit {
     private static final int MAX_BATCH_ATTEMPT_COUNT = 20;
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long COMMIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long CATCH_UP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final long CATCH_UP_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final NodeRuntime runtime;
     private final ClusterView view;
@@ -108,10 +111,27 @@ public final class GraphAudit {
     }
 
     private CompletableFuture<ReplicaReport> compareReplicas() {
-        return runWithNewSnapshot(snapshot -> ReplicaComparison.compareReplicas(snapshot)
+        return compareReplicas(runtime.getLoop().getNanos() + CATCH_UP_TIMEOUT_NANOS);
+    }
+
+    /** Until {@code deadlineNanos}, takes new snapshots while a replica on a running node is being refilled or catching up. */
+    private CompletableFuture<ReplicaReport> compareReplicas(long deadlineNanos) {
+        return runWithNewSnapshot(snapshot -> snapshot.probeUnpinnedNodes()
+                        .thenCompose(isAnyRunning ->
+                                isAnyRunning && runtime.getLoop().getNanos() - deadlineNanos < 0
+                                        ? CompletableFuture.completedFuture(Optional.<ReplicaReport>empty())
+                                        : compareReplicasAt(snapshot).thenApply(Optional::of)))
+                .thenCompose(report -> report.map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> runtime.getLoop()
+                                .delay(CATCH_UP_POLL_NANOS)
+                                .thenCompose(_ -> compareReplicas(deadlineNanos))));
+    }
+
+    private CompletableFuture<ReplicaReport> compareReplicasAt(AuditSnapshot snapshot) {
+        return ReplicaComparison.compareReplicas(snapshot)
                 .thenCompose(replicas -> replicas.mismatches().isEmpty()
                         ? CompletableFuture.completedFuture(replicas)
-                        : requireCurrentSchema(snapshot).thenApply(_ -> replicas)));
+                        : requireCurrentSchema(snapshot).thenApply(_ -> replicas));
     }
 
     private CompletableFuture<AuditReport> checkReplicasAndInvariants() {

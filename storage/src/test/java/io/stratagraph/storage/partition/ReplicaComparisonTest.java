@@ -40,6 +40,7 @@ class ReplicaComparisonTest {
     private static final byte GRAPH_SECTION = 4;
     private static final byte VERTEX_SPACE = 1;
     private static final int VERTEX_COUNT = 200;
+    private static final int MAX_RAFT_METHOD_ID = 19;
     private static final IndexDefinition INDEX =
             new IndexDefinition(0, StorageClient.LABEL, StorageClient.KEY, IndexType.LONG, true, 0);
 
@@ -180,6 +181,30 @@ class ReplicaComparisonTest {
         AuditReport report = cluster.await(startRefill());
         assertThat(report.hasDifferences()).isFalse();
         assertThat(report.edgeHalfCount()).isEqualTo(2 * VERTEX_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsForARunningReplicaToCatchUpUntilATimeout(boolean catchesUp) {
+        SimulatedNode node = cluster.getOtherNodes(cluster.getLeader(0)).getFirst();
+        AtomicBoolean isIsolated = new AtomicBoolean(true);
+        cluster.simulation
+                .getNetwork()
+                .addInterceptor(message -> isIsolated.get()
+                        && message.getMethod().id() <= MAX_RAFT_METHOD_ID
+                        && message.getTarget().equals(node));
+        node.kill();
+        node.wipeDisk();
+        cluster.start(node);
+        cluster.runForMillis(5_000);
+
+        CompletableFuture<AuditReport> audit = client.submit(() -> GraphAudit.verifyGraph(client.runtime, client.view));
+        cluster.runForMillis(10_000);
+        isIsolated.set(!catchesUp);
+        cluster.runForMillis(60_000);
+
+        assertThat(audit).isCompleted();
+        assertThat(audit.join().replicas().skippedNodes()).isEqualTo(catchesUp ? List.of() : List.of(node.getName()));
     }
 
     @Test
