@@ -6,6 +6,8 @@ import io.stratagraph.raft.SimulatedRaftCluster.Member;
 import io.stratagraph.simulation.Simulation;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A leader that makes no progress is replaced, whether or not it still sends heartbeats. */
 class StalledLeaderTest {
@@ -22,7 +24,7 @@ class StalledLeaderTest {
         leader.node.setSyncLatency(Duration.ofHours(1), Duration.ofHours(2));
         leader.getGroup(0).propose(cluster.createCommand(10));
 
-        assertReplacedWithin(Duration.ofSeconds(4));
+        assertReplacedWithin(Duration.ofSeconds(1));
     }
 
     @Test
@@ -38,6 +40,21 @@ class StalledLeaderTest {
         cluster.members.forEach(member -> member.node.setSyncLatency(Duration.ofSeconds(20), Duration.ofSeconds(21)));
 
         assertCommitsInItsTerm();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 200, 1", "700, 900, 700", "1000, 1200, 400"})
+    void keepsALeaderWhoseDiskIsOnlySlow(long minMillis, long maxMillis, long followerMillis) {
+        cluster.members.forEach(member ->
+                member.node.setSyncLatency(Duration.ofMillis(followerMillis), Duration.ofMillis(followerMillis + 1)));
+        leader.node.setSyncLatency(Duration.ofMillis(minMillis), Duration.ofMillis(maxMillis));
+        long term = leader.getGroup(0).getTerm();
+
+        for (int count = 0; count < 300; count++) {
+            leader.getGroup(0).propose(cluster.createCommand(10));
+            simulation.runFor(Duration.ofMillis(70));
+            assertThat(leader.getGroup(0).getTerm()).isEqualTo(term);
+        }
     }
 
     @Test

@@ -40,6 +40,8 @@ public final class Leader {
     private final List<Progress> followers = new ArrayList<>();
 
     private final LagMonitor storeLag = new LagMonitor(Timing.MAX_STORE_LAG_TICKS);
+    private final LagMonitor diskStall = new LagMonitor(Timing.STALLED_DISK_TICKS);
+    private final LagMonitor commitLag = new LagMonitor(Timing.FAST_COMMIT_TICKS);
     private final LagMonitor applyLag = new LagMonitor(Timing.MAX_APPLY_LAG_TICKS);
     private final Election election;
 
@@ -251,10 +253,12 @@ public final class Leader {
                 follower.paceBacklog();
             }
         }
-        boolean wasMajoritySilent = isMajoritySilent;
+        boolean wasRequestingElection = isRequestingElection();
         isMajoritySilent = !hasHeardMajority();
+        diskStall.tick(log.getDurableIndex(), replica.getCommitIndex());
+        commitLag.tick(replica.getCommitIndex(), log.getLastIndex());
         for (Progress follower : followers) {
-            if (isHeartbeatTick || isMajoritySilent != wasMajoritySilent) {
+            if (isHeartbeatTick || isRequestingElection() != wasRequestingElection) {
                 sendHeartbeat(
                         follower,
                         follower.ticksSinceResponse >= Timing.RESPONSE_REQUEST_TICKS
@@ -350,6 +354,11 @@ public final class Leader {
                 .toList();
     }
 
+    /** Returns whether this leader may be unable to receive, or cannot apply what its followers commit because its disk stalls. */
+    private boolean isRequestingElection() {
+        return isMajoritySilent || (diskStall.isOverdue() && commitLag.isCaughtUp());
+    }
+
     /** Returns whether the followers have long had an entry that this replica lacks. A transfer would wait for that entry too. */
     private boolean pollLag() {
         long followerAppliedIndex = 0;
@@ -442,7 +451,7 @@ public final class Leader {
                         replica.getCommitIndex(),
                         follower.getEffectiveActivationIndex(confirmedIndex),
                         isResponseRequired,
-                        isMajoritySilent,
+                        isRequestingElection(),
                         replica.getConfiguration().isVoter(follower.name)));
     }
 

@@ -22,7 +22,7 @@ public record Message(int groupId, long term, long fromIncarnation, long toIncar
      * @param activationIndex if positive, the addressed incarnation is active once it has stored the log through it
      * @param isResponseRequired asks for a response even if the receiver has nothing new to report
      * @param isMajoritySilent the leader has not heard from a majority for an election timeout, so it may be unable to
-     *     receive; this message must not keep the followers from electing another
+     *     receive, or its disk stalls; this message must not keep the followers from electing another
      * @param isForVoter whether the receiver is a voter in the leader's configuration
      */
     public record Append(

@@ -55,6 +55,12 @@ public final class Timing {
     /** A replica is not ready while it stores committed entries later than this, since commits may soon depend on it. */
     static final int MAX_STORE_LAG_TICKS = 40;
 
+    /** The followers replace a leader that stores a committed entry later than this, as soon as they would a silent one. */
+    static final int STALLED_DISK_TICKS = SILENT_MAJORITY_TICKS - 1;
+
+    /** Followers that take longer than this to commit an entry have slow disks or links too, so an election would gain nothing. */
+    static final int FAST_COMMIT_TICKS = 3;
+
     /** A replica is not ready while it applies committed entries later than this. The largest entries take seconds. */
     static final int MAX_APPLY_LAG_TICKS = 200;
 
