@@ -122,7 +122,7 @@ class IndexReadinessTest {
 
     private <T> T callOnReplica(Supplier<T> supplier) {
         return cluster.simulation.await(CompletableFuture.supplyAsync(
-                supplier, cluster.getRuntime(replica.getName()).getLoop()::execute));
+                supplier, cluster.getRuntime(replica.getName()).getLoop()));
     }
 
     private StatusReport getStatus() {
