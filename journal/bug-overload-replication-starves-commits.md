@@ -33,7 +33,8 @@ change, about 800 succeed. The other workload of the test rose from 4,517 to 4,8
 succeeded in 3 s. All others were refused, and the queue was gone 2 s after the load.
 
 **Cost.** With 8 or more unacknowledged entries, an entry can wait for the next ones, an acknowledgement or at most 50 ms. If the follower that confirms
-timestamps fails while the other is left out, one round fails first. No throughput was measured on real processes.
+timestamps fails while the other is left out, one round fails first. At 12,000 operations/s on an idle host with 32 cores, in three alternating runs, the p99 of writes was
+9.6, 9.5 and 23.8 ms before, and 9.3, 10.2 and 11.2 ms after. The peak rate and links with a real round trip were not measured.
 
 **Failed attempts.** Growing the window by one near its target delay ended the oscillation, but left the queue short and the replication period with it: 909 to 953 commits.
 Running several messages in one task would pass the test, because the simulator charges per task, but would save a real node nothing.
