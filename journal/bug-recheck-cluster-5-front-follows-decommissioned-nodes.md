@@ -23,7 +23,7 @@ of these options gives up that promise, so none was built:
 | Restart records expire, and consent waits for that | The same after a longer stop, and it relies on clocks |
 | A starting front server waits for all of `--metadata` | It could not start while one of them is down |
 
-**Cost.** A front server now locks and writes its `--data-directory`, so it cannot share one. One synced write per change of a decommission.
+**Cost.** A front server now writes to its `--data-directory`, [if it can](bug-front-exits-on-unusable-directory.md). One synced write per change of a decommission.
 
 **Tests.** `restartedFrontServerIgnoresADecommissionedMajority` in `DataLossConsentTest`, which fails without the file, and on real processes in `MajorityLossTest`.
 `front_follows_decommissioned_nodes.py` shows the open case, and passes with `--keep-directory`.

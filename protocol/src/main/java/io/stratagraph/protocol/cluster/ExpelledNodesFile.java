@@ -1,12 +1,18 @@
 package io.stratagraph.protocol.cluster;
 
 import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.codec.MalformedDataException;
 import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.protocol.cluster.ExpelledNodes.NameList;
+import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
+import java.io.UncheckedIOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The file in which a front server or index node, which stores no cluster map, keeps the {@link ExpelledNodes} across a restart. */
 public final class ExpelledNodesFile {
+    private static final Logger LOG = LoggerFactory.getLogger(ExpelledNodesFile.class);
     private static final int FORMAT_VERSION = 1;
     private static final Codec<NameList> CODEC =
             Codecs.forType(NameList.class).withFormatVersion("expelled-nodes file", FORMAT_VERSION);
@@ -19,7 +25,18 @@ public final class ExpelledNodesFile {
     private ExpelledNodesFile(NodeRuntime runtime, ClusterView view) {
         this.view = view;
         this.file = new RecordFile<>(runtime, "expelled-nodes", CODEC);
-        this.storedList = file.readValue().orElse(NameList.EMPTY);
+        this.storedList = readList(file);
+    }
+
+    /** The next map restores the content of a file that cannot be read. */
+    private static NameList readList(RecordFile<NameList> file) {
+        try {
+            return file.readValue(() -> new MalformedDataException("its checksum is wrong"))
+                    .orElse(NameList.EMPTY);
+        } catch (UncheckedIOException | MalformedDataException e) {
+            LOG.warn("Ignoring the expelled-nodes file: {}", e.getMessage());
+            return NameList.EMPTY;
+        }
     }
 
     /** Makes {@code view}, which must not have started, ignore the stored nodes until its first map arrives. */
@@ -41,8 +58,14 @@ public final class ExpelledNodesFile {
             return;
         }
         isWriting = true;
-        file.writeValue(list).thenRun(() -> {
+        Futures.callSafely(() -> file.writeValue(list)).whenComplete((_, error) -> {
             isWriting = false;
+            if (error != null) {
+                LOG.warn(
+                        "The expelled-nodes file is outdated until a later cluster map is stored: {}",
+                        Futures.unwrap(error).getMessage());
+                return;
+            }
             storedList = list;
             writeIfChanged();
         });

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 
 /** A small file of the data directory that holds one value and its CRC-32C, and is replaced atomically. */
@@ -23,6 +24,13 @@ final class RecordFile<T> {
 
     /** Returns the value, if the file exists. A damaged file takes the node out of service. */
     Optional<T> readValue() {
+        return readValue(() -> failNode(
+                "file=%s is corrupt: its checksum is wrong. Empty the data directory; the node then rebuilds it."
+                        .formatted(name)));
+    }
+
+    /** Like the other overload, but a damaged file throws the result of {@code checksumError}. */
+    Optional<T> readValue(Supplier<RuntimeException> checksumError) {
         if (!runtime.getDisk().listFiles().contains(name)) {
             return Optional.empty();
         }
@@ -31,9 +39,7 @@ final class RecordFile<T> {
             file.read(0, content, 0, content.length);
             byte[] payload = Arrays.copyOf(content, Math.max(0, content.length - Integer.BYTES));
             if (!Arrays.equals(content, appendChecksum(payload))) {
-                throw failNode(
-                        "file=%s is corrupt: its checksum is wrong. Empty the data directory; the node then rebuilds it."
-                                .formatted(name));
+                throw checksumError.get();
             }
             return Optional.of(codec.fromBytes(payload));
         }
@@ -45,10 +51,9 @@ final class RecordFile<T> {
         String temporaryName = name + ".tmp";
         DiskFile file = runtime.getDisk().open(temporaryName);
         file.truncate(0);
-        return file.writeAndSync(0, content, content.length).thenCompose(_ -> {
-            file.close();
-            return runtime.getDisk().rename(temporaryName, name);
-        });
+        return file.writeAndSync(0, content, content.length)
+                .whenComplete((_, _) -> file.close())
+                .thenCompose(_ -> runtime.getDisk().rename(temporaryName, name));
     }
 
     /** Takes the node out of service because of the file's content, and returns the exception that ends its start. */

@@ -16,12 +16,19 @@ public interface DiskContext {
     /** See {@link NodeRuntime#failNode}. */
     void failNode(String message, @Nullable Throwable cause);
 
-    /** Takes the node out of service and returns the exception for the caller to throw. */
+    /** Returns whether the node cannot serve without its disk. */
+    default boolean isStateful() {
+        return true;
+    }
+
+    /** Takes a stateful node out of service, and returns the exception for the caller to throw. */
     default UncheckedIOException reportError(String operation, Path path, Exception cause) {
         String message = ("Cannot %s %s: %s. If the disk is full, free some space and restart the node; if it is"
                         + " damaged, restart the node with an empty data directory")
                 .formatted(operation, path, cause);
-        failNode(message, cause);
+        if (isStateful()) {
+            failNode(message, cause);
+        }
         return new UncheckedIOException(message, cause instanceof IOException io ? io : new IOException(cause));
     }
 }

@@ -127,6 +127,11 @@ public final class NettyRuntime implements NodeRuntime, DiskContext {
         process.fail(message, cause);
     }
 
+    @Override
+    public boolean isStateful() {
+        return node.isStateful();
+    }
+
     /** An aborted task may have left replicated state half-changed, so a stateful node must not go on. */
     private void handleUncaught(Throwable error) {
         if (node.isStateful() || error instanceof OutOfMemoryError) {

@@ -107,19 +107,32 @@ public final class ProcessRuntime implements AutoCloseable {
 
     /** Starts the loops of a node, and returns the runtime of the first. It is stateful if it has a {@code dataDirectory}. */
     public NettyRuntime createRuntime(String name, @Nullable Path dataDirectory, int loopCount) {
-        return createRuntime(name, dataDirectory, dataDirectory != null, loopCount);
+        DataDirectory directory = dataDirectory == null ? null : new DataDirectory(dataDirectory, registry);
+        return createRuntime(name, directory, directory != null, loopCount);
     }
 
-    /** Starts the loops of a front server, which keeps no replicated state in {@code dataDirectory}. */
+    /**
+     * Starts the loops of a front server, which runs without {@code dataDirectory} if that is unusable. It locks only a
+     * subdirectory, so it never keeps a stateful node out.
+     */
     public NettyRuntime createStatelessRuntime(String name, @Nullable Path dataDirectory, int loopCount) {
-        return createRuntime(name, dataDirectory, false, loopCount);
+        DataDirectory directory = null;
+        try {
+            directory = dataDirectory == null ? null : new DataDirectory(dataDirectory.resolve("front"), registry);
+        } catch (UncheckedIOException e) {
+            LOG.warn(
+                    "{}. The front server runs without it, and forgets decommissioned nodes at a restart",
+                    e.getMessage());
+        }
+        return createRuntime(name, directory, false, loopCount);
     }
 
-    private NettyRuntime createRuntime(String name, @Nullable Path dataDirectory, boolean isStateful, int loopCount) {
+    private NettyRuntime createRuntime(
+            String name, @Nullable DataDirectory directory, boolean isStateful, int loopCount) {
         NodeResources node = new NodeResources(
                 new RpcTransport(
                         security, rpcMetrics, options.maxSendInterval().toNanos(), isStateful && loopCount > 1),
-                dataDirectory == null ? null : new DataDirectory(dataDirectory, registry),
+                directory,
                 isStateful,
                 new CopyOnWriteArrayList<>());
         nodes.add(node);

@@ -125,6 +125,32 @@ class ProcessRuntimeTest {
         }
     }
 
+    @Test
+    void frontServersShareADataDirectoryWithAStatefulNode() {
+        try (ProcessRuntime process = new ProcessRuntime(OPTIONS)) {
+            assertThat(process.createStatelessRuntime("first", directory, 1).hasDataDirectory())
+                    .isTrue();
+            assertThat(process.createStatelessRuntime("second", directory, 1).hasDataDirectory())
+                    .isFalse();
+            assertThat(process.createRuntime("storage", directory).hasDataDirectory())
+                    .isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void diskErrorTakesOnlyAStatefulNodeOutOfService(boolean isStateful) throws IOException {
+        try (ProcessRuntime process = new ProcessRuntime(OPTIONS)) {
+            NettyRuntime runtime = isStateful
+                    ? process.createRuntime("node", directory)
+                    : process.createStatelessRuntime("node", directory, 1);
+            Files.createDirectory(directory.resolve(isStateful ? "files/record" : "front/files/record"));
+
+            assertThatThrownBy(() -> runtime.getDisk().open("record")).isInstanceOf(UncheckedIOException.class);
+            assertThat(process.getFailure().isDone()).isEqualTo(isStateful);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void corruptStoreTakesTheNodeOutOfService(boolean readsInBatch) throws IOException {

@@ -107,7 +107,7 @@ class MajorityLossTest {
             test.runSuccessfully("node", "decommission", "storage1", "storage2", "--accept-data-loss");
             Path file = cluster.getDirectory()
                     .resolve(cluster.getNode("front1").dataDirectory())
-                    .resolve("files/expelled-nodes");
+                    .resolve("front/files/expelled-nodes");
             while (!Files.exists(file)
                     || !Files.readString(file, ISO_8859_1).contains("storage1")
                     || !Files.readString(file, ISO_8859_1).contains("storage2")) {
@@ -125,12 +125,17 @@ class MajorityLossTest {
         }
     }
 
-    /** A rebuild of {@code storage3}, while a slow host keeps it down, would save the writes that are meant to be lost. */
     private TestCluster startCluster(String name, int storageCount, int replicaCount) throws Exception {
+        return startWithoutRebuilds(directory.resolve(name), storageCount, replicaCount);
+    }
+
+    /** A rebuild of {@code storage3}, while a slow host keeps it down, would save the writes that are meant to be lost. */
+    static TestCluster startWithoutRebuilds(Path clusterDirectory, int storageCount, int replicaCount)
+            throws Exception {
         ClusterLayout layout =
                 ClusterLayout.createSmall(1, storageCount, 1, replicaCount, TestCluster.findFreeBasePort());
         return TestCluster.start(
-                directory.resolve(name),
+                clusterDirectory,
                 new ClusterLayout(
                         layout.frontCount(),
                         layout.shape(),
