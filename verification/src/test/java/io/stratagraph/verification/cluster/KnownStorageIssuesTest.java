@@ -2,7 +2,6 @@ package io.stratagraph.verification.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.cli.cluster.LocalCluster;
 import io.stratagraph.client.AdminClient;
 import java.nio.file.DirectoryStream;
@@ -116,7 +115,6 @@ class KnownStorageIssuesTest {
     }
 
     private TestCluster startCluster(int storageCount) throws Exception {
-        return TestCluster.start(
-                directory, ClusterLayout.createSmall(1, storageCount, 1, 3, TestCluster.findFreeBasePort()));
+        return MajorityLossTest.startWithoutRebuilds(directory, storageCount, 3);
     }
 }
