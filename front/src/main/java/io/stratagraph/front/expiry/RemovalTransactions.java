@@ -26,8 +26,12 @@ final class RemovalTransactions {
 
         return transactions
                 .begin(GraphTransaction.Mode.WRITE, context)
-                .thenCompose(transaction -> body.apply(transaction)
-                        .thenCompose(result -> transactions.commit(transaction).thenApply(_ -> result)))
+                .thenCompose(transaction -> {
+                    transaction.restrictReadsToRemoval();
+                    return body.apply(transaction)
+                            .thenCompose(
+                                    result -> transactions.commit(transaction).thenApply(_ -> result));
+                })
                 .whenComplete((_, _) -> context.close());
     }
 

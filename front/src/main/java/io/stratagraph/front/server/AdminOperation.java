@@ -1,6 +1,7 @@
 package io.stratagraph.front.server;
 
 import io.stratagraph.front.server.access.Role;
+import io.stratagraph.front.transaction.TransactionLimits;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.MalformedDataException;
@@ -27,17 +28,32 @@ public record AdminOperation(
     /** The largest request body. It holds any element that fits the one message between nodes in which a backup reads it. */
     static final int MAX_REQUEST_BYTES = 128 << 20;
 
+    /** Holds a row of the size of an ordinary write, which is accepted on any heap. */
+    private static final int MIN_REQUEST_LIMIT_BYTES = TransactionLimits.MAX_WRITE_BYTES + (1 << 20);
+
+    /** Reading the element of a row back reserves four bytes per byte. The copies of the row then also fit the heap. */
+    private static final int MEMORY_BYTES_PER_BODY_BYTE = 5;
+
     /** Creates an operation that runs no transaction of its own, or must outlive its client. */
     public AdminOperation(String name, Role requiredRole, Function<byte[], CompletableFuture<byte[]>> handler) {
         this(name, requiredRole, (body, _) -> handler.apply(body));
     }
 
-    /** Throws {@code INVALID_REQUEST} if {@code body} is malformed. */
+    /** Returns the largest request body for a front server on which a request can reserve {@code maxMemoryBytes}. */
+    static int computeMaxBodyBytes(long maxMemoryBytes) {
+        return Math.clamp(maxMemoryBytes / MEMORY_BYTES_PER_BODY_BYTE, MIN_REQUEST_LIMIT_BYTES, MAX_REQUEST_BYTES);
+    }
+
+    /** Throws {@code INVALID_REQUEST} if {@code body} is malformed, or its decoded form exceeds the free heap. */
     public static <T> T decodeRequest(Codec<T> codec, byte[] body) {
         try {
             return codec.fromBytes(body);
         } catch (MalformedDataException e) {
             throw StratagraphException.invalidRequest("The request body is malformed: " + e.getMessage());
+        } catch (OutOfMemoryError e) {
+            throw StratagraphException.invalidRequest(
+                    "The values in bodyBytes=%d exceed the free heap; give the front servers a larger heap"
+                            .formatted(body.length));
         }
     }
 }

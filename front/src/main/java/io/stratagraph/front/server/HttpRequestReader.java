@@ -60,6 +60,7 @@ final class HttpRequestReader extends ChannelInboundHandlerAdapter {
     private final ConnectionAuthenticator authenticator;
     private final BrowserGuard browserGuard;
     private final BufferAccount bodyAccount;
+    private final int maxAdminBodyBytes;
 
     /** Not empty only while a password is verified, when reading pauses. */
     private final Queue<HttpObject> pendingParts = new ArrayDeque<>();
@@ -70,6 +71,7 @@ final class HttpRequestReader extends ChannelInboundHandlerAdapter {
     HttpRequestReader(ConnectionAuthenticator authenticator, BrowserGuard browserGuard, MemoryPool memory) {
         this.bodyAccount =
                 new BufferAccount(memory, () -> Objects.requireNonNull(current).discardBody(BufferAccount.REFUSAL));
+        this.maxAdminBodyBytes = AdminOperation.computeMaxBodyBytes(memory.getMaxBytes());
         this.authenticator = authenticator;
         this.browserGuard = browserGuard;
     }
@@ -140,9 +142,21 @@ final class HttpRequestReader extends ChannelInboundHandlerAdapter {
         PartialRequest(ChannelHandlerContext context, HttpRequest head) {
             this.context = context;
             this.head = head;
-            int maxBodyBytes =
-                    head.uri().startsWith("/admin/") ? AdminOperation.MAX_REQUEST_BYTES : MAX_QUERY_BODY_BYTES;
-            this.body = new UnpooledHeapByteBuf(UnpooledByteBufAllocator.DEFAULT, 0, maxBodyBytes);
+            this.body = new UnpooledHeapByteBuf(
+                    UnpooledByteBufAllocator.DEFAULT, 0, isAdminRequest() ? maxAdminBodyBytes : MAX_QUERY_BODY_BYTES);
+        }
+
+        private boolean isAdminRequest() {
+            return head.uri().startsWith("/admin/");
+        }
+
+        private ClientError createSizeError(long byteCount) {
+            return isAdminRequest() && byteCount <= AdminOperation.MAX_REQUEST_BYTES
+                    ? ClientError.invalidHttpRequest(
+                            HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
+                            "bodyBytes=%d is above maxBodyBytes=%d, which follows from this front server's heap; give the front servers a larger heap, for which 25 times bodyBytes suffices"
+                                    .formatted(byteCount, maxAdminBodyBytes))
+                    : TOO_LARGE;
         }
 
         void readPart(HttpObject part) {
@@ -193,7 +207,7 @@ final class HttpRequestReader extends ChannelInboundHandlerAdapter {
             if (login == null && (!usesSasl || byteCount > 0 || HttpUtil.isTransferEncodingChunked(head))) {
                 refuseFromHeaders(ClientError.UNAUTHENTICATED);
             } else if (byteCount > body.maxCapacity()) {
-                refuseFromHeaders(TOO_LARGE);
+                refuseFromHeaders(createSizeError(byteCount));
             } else if (HttpUtil.is100ContinueExpected(head)) {
                 context.writeAndFlush(new DefaultFullHttpResponse(
                         HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE, Unpooled.EMPTY_BUFFER));
@@ -229,7 +243,7 @@ final class HttpRequestReader extends ChannelInboundHandlerAdapter {
 
         private void appendContent(ByteBuf content) {
             if (refusal == null && content.readableBytes() > body.maxWritableBytes()) {
-                discardBody(TOO_LARGE);
+                discardBody(createSizeError((long) body.readableBytes() + content.readableBytes()));
             }
             if (refusal == null) {
                 body.writeBytes(content);

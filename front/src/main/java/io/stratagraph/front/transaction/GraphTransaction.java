@@ -10,11 +10,14 @@ import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.schema.ExpiryRule;
+import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.runtime.work.RequestContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -153,6 +156,21 @@ public final class GraphTransaction {
     /** Exempts the writes that follow from {@code maxPostingBytes}. Only for restoring one vertex. */
     public void waivePostingLimit() {
         getWriteState().writes().getSize().waivePostingLimit();
+    }
+
+    /**
+     * Makes reads by id, also those of the commit, omit all vertex properties but those with a unique index or an expiry rule. Only
+     * for a transaction that removes elements, which then needs no memory for the other values of a vertex.
+     */
+    public void restrictReadsToRemoval() {
+        Stream<String> uniqueKeys =
+                getSchema().indexes().stream().filter(IndexDefinition::unique).map(IndexDefinition::property);
+        Stream<String> expiryKeys =
+                getSchema().findExpiryRules(ExpiryRule.Element.VERTEX).stream().map(ExpiryRule::property);
+        getWriteState()
+                .cache()
+                .restrictProperties(
+                        Stream.concat(uniqueKeys, expiryKeys).distinct().toList());
     }
 
     /** Runs {@code listener} if the writes so far are rolled back or aborted. */

@@ -44,11 +44,17 @@ final class SnapshotCache {
 
     private final Map<AdjacencyQuery, List<Page<EdgeRecord>>> contendedLists = new HashMap<>();
     private final List<ElementId> largeVertexIds = new ArrayList<>();
+    private VertexQuery propertyQuery = VertexQuery.WHOLE;
     private long largeRecordBytes;
     private @Nullable ElementId contendedVertex;
 
     SnapshotCache(Snapshot snapshot) {
         this.snapshot = snapshot;
+    }
+
+    /** Makes later reads treat a record with only {@code keys} as whole. */
+    void restrictProperties(List<String> keys) {
+        propertyQuery = new VertexQuery(List.of(), List.of(), true, keys);
     }
 
     /**
@@ -65,7 +71,7 @@ final class SnapshotCache {
             }
             records.add(entry == null ? null : entry.record);
         }
-        VertexQuery query = needsProperties ? VertexQuery.WHOLE : VertexQuery.LABEL;
+        VertexQuery query = needsProperties ? propertyQuery : VertexQuery.LABEL;
         return SnapshotCache.<ElementId, @Nullable VertexRecord>fillMissing(
                 ids,
                 records,

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A connection without credentials to a server that requires them. */
 class HttpRequestReaderTest {
     private final EmbeddedChannel channel = new EmbeddedChannel();
-    private final MemoryPool memory = new MemoryPool(1 << 20);
+    private MemoryPool memory = new MemoryPool(1 << 20);
     private Authenticator authenticator;
 
     @BeforeEach
@@ -84,10 +84,24 @@ class HttpRequestReaderTest {
     @ParameterizedTest
     @CsvSource({"/admin/restore/load, 120, true", "/admin/restore/load, 129, false", "/gremlin, 65, false"})
     void admitsTheLargestElementOfARestore(String path, int mebibyteCount, boolean isAdmitted) {
+        memory = new MemoryPool(1 << 30);
         openConnection(null);
         ReceivedRequest refused = sendText("POST %s HTTP/1.1\r\nContent-Length: %d\r\nExpect: 100-continue\r\n\r\n"
                 .formatted(path, mebibyteCount << 20));
         assertThat(refused == null).isEqualTo(isAdmitted);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 17", "200, 40"})
+    void limitsAnOperatorRequestByTheRequestMemory(int memoryMebibytes, int limitMebibytes) {
+        memory = new MemoryPool(memoryMebibytes << 20);
+        openConnection(null);
+        String head = "POST /admin/load HTTP/1.1\r\nContent-Length: %d\r\nExpect: 100-continue\r\n\r\n"
+                .formatted((limitMebibytes << 20) + 1);
+
+        assertThat(sendText(head).refusal())
+                .asString()
+                .contains("maxBodyBytes=" + (limitMebibytes << 20), "larger heap");
     }
 
     @Test

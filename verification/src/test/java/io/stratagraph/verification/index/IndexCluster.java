@@ -13,6 +13,7 @@ import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.RpcHandler;
 import io.stratagraph.runtime.RpcMethod;
+import io.stratagraph.simulation.LoopConditions;
 import io.stratagraph.simulation.SimulatedMessage;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.simulation.Simulation;
@@ -97,7 +98,12 @@ public final class IndexCluster {
     }
 
     public Front addFront(boolean forwardsIntents) {
+        return addFront(forwardsIntents, LoopConditions.DEFAULT);
+    }
+
+    Front addFront(boolean forwardsIntents, LoopConditions conditions) {
         SimulatedNode node = simulation.addNode("front" + ++frontCount);
+        node.setLoopConditions(conditions);
         return new Front(simulation, node, createConfig(node, NodeRole.FRONT), forwardsIntents);
     }
 

@@ -7,10 +7,13 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.schema.ExpiryRule;
+import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.expiry.ExpiryMethods;
+import io.stratagraph.simulation.LoopConditions;
 import io.stratagraph.simulation.SimulatedNode;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -42,6 +45,29 @@ class VertexRemovalTest {
         cluster.runForSeconds(10);
 
         assertThat(listVertexIds()).containsExactly(1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void removesAVertexThatExceedsTheRequestMemoryAndReleasesItsClaim(boolean isExpired) {
+        front.applySchema(new SchemaSpec(
+                List.of(Front.createIndex("number", IndexType.LONG, true)), List.of(), EXPIRY.expiryRules()));
+        front.addVertices(2, id -> id == 0 && isExpired ? OLD_MILLIS : 2 * OLD_MILLIS);
+        front.write(transaction -> {
+            transaction.setProperty(ElementId.of(0), "number", Front.toProperties(7L));
+            transaction.setProperty(ElementId.of(0), "body", Front.toProperties("x".repeat(1_000_000)));
+        });
+        if (!isExpired) {
+            front.write(transaction -> transaction.markVertex(ElementId.of(0), false));
+        }
+
+        cluster.addFront(false, new LoopConditions(Duration.ofNanos(2_000), Duration.ZERO, 1024, 2 << 20))
+                .startExpiry();
+        cluster.runForSeconds(25);
+
+        assertThat(listVertexIds()).containsExactly(1L);
+        front.write(transaction -> transaction.setProperty(ElementId.of(1), "number", Front.toProperties(7L)));
+        assertThat(front.verifyGraph().hasDifferences()).isFalse();
     }
 
     @Test
