@@ -25,7 +25,7 @@ final class ReplicaReportFormat {
         for (ReplicaReport.Mismatch mismatch : report.mismatches()) {
             lines.add(
                     mismatch.intact().isEmpty()
-                            ? "Partition %d has no majority of equal replicas: %s."
+                            ? "It is unknown which replica of partition %d is intact: %s."
                                     .formatted(mismatch.partition(), formatDigests(mismatch.damaged()))
                             : "Partition %d is damaged on %s, and intact on %s."
                                     .formatted(
@@ -33,7 +33,10 @@ final class ReplicaReportFormat {
                                             formatDigests(mismatch.damaged()),
                                             formatDigests(mismatch.intact())));
         }
-        if (!report.mismatches().isEmpty() && report.skippedNodes().isEmpty()) {
+        if (report.hasUnrelatedReplicas()) {
+            lines.add(
+                    "Some replicas have few records in common, so a node may have the data directory of another cluster, and the sizes above do not show which is intact. Move the directory of that node aside, restart it with an empty one, and verify again. Or restore a backup into a new cluster.");
+        } else if (!report.mismatches().isEmpty() && report.skippedNodes().isEmpty()) {
             lines.add(formatRemedy(report.nodesToRefill()));
             lines.add("Then run `index repair`, since an index may have been built from a damaged replica.");
         }

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class GraphOperationsTest {
     private static final AuditReport CLEAN = createReport(List.of());
     private static final AuditReport DAMAGED =
-            createReport(List.of(new ReplicaReport.Mismatch(0, List.of(), List.of())));
+            createReport(List.of(new ReplicaReport.Mismatch(0, List.of(), List.of(), false)));
 
     @Test
     void failsForDamagedReplicasOnlyIfTheClientIgnoresThemInAReport() {

@@ -13,16 +13,18 @@ import io.stratagraph.protocol.audit.ReplicaReport.Mismatch;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.RpcException;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +44,7 @@ final class ReplicaComparison {
     private final AuditSnapshot snapshot;
     private final AuditedClaims auditedClaims;
     private final Map<Integer, List<Digest>> digestsByPartition = new TreeMap<>();
+    private final Map<Integer, Mismatch> mismatchesByPartition = new TreeMap<>();
     private final SortedSet<String> skippedNodes = new TreeSet<>();
 
     private ReplicaComparison(AuditSnapshot snapshot) {
@@ -56,23 +59,33 @@ final class ReplicaComparison {
         return snapshot.visitPartitions(comparison::digestPartition).thenApply(_ -> comparison.createReport());
     }
 
-    /** Damage removes records, so the intact replicas are those with the most records, and among those the most numerous equal ones. */
-    static Optional<Mismatch> findMismatch(int partition, List<Digest> digests) {
+    /**
+     * Damage removes records, so the intact replicas are those with the most records, and among those the most numerous equal ones.
+     * A larger replica that lacks most records of the others is not what they were before such damage.
+     */
+    private static Optional<Mismatch> findMismatch(
+            int partition, List<Digest> digests, Map<String, HashSample> samplesByNode) {
         if (haveSameContent(digests)) {
             return Optional.empty();
         }
-        Comparator<Digest> order = Comparator.comparingLong(Digest::recordCount)
-                .thenComparingLong(digest ->
-                        digests.stream().filter(digest::hasSameContent).count());
+        ToLongFunction<Digest> countCopies =
+                digest -> digests.stream().filter(digest::hasSameContent).count();
+        Comparator<Digest> order = Comparator.comparingLong(Digest::recordCount).thenComparingLong(countCopies);
         Digest best = digests.stream().max(order).orElseThrow();
         List<Digest> candidates = digests.stream()
                 .filter(digest -> order.compare(digest, best) == 0)
                 .toList();
-        List<Digest> intact = haveSameContent(candidates) ? candidates : List.of();
+        HashSample bestSample = Objects.requireNonNull(samplesByNode.get(best.node()));
+        boolean hasUnrelatedReplicas = digests.stream()
+                .filter(digest ->
+                        digest.hasRecordCount() && countCopies.applyAsLong(digest) >= countCopies.applyAsLong(best))
+                .anyMatch(digest -> bestSample.lacksMostOf(Objects.requireNonNull(samplesByNode.get(digest.node()))));
+        List<Digest> intact = haveSameContent(candidates) && !hasUnrelatedReplicas ? candidates : List.of();
         return Optional.of(new Mismatch(
                 partition,
                 intact,
-                digests.stream().filter(digest -> !intact.contains(digest)).toList()));
+                digests.stream().filter(digest -> !intact.contains(digest)).toList(),
+                hasUnrelatedReplicas));
     }
 
     private static boolean haveSameContent(List<Digest> digests) {
@@ -80,9 +93,7 @@ final class ReplicaComparison {
     }
 
     private ReplicaReport createReport() {
-        List<Mismatch> mismatches = new ArrayList<>();
-        digestsByPartition.forEach(
-                (partition, digests) -> findMismatch(partition, digests).ifPresent(mismatches::add));
+        List<Mismatch> mismatches = List.copyOf(mismatchesByPartition.values());
         List<String> damagedNodes = mismatches.stream()
                 .flatMap(mismatch -> mismatch.damaged().stream())
                 .map(Digest::node)
@@ -101,22 +112,31 @@ final class ReplicaComparison {
     }
 
     private CompletableFuture<Void> digestPartition(PartitionPlacement partition) {
+        Map<String, HashSample> samplesByNode = new TreeMap<>();
         return Futures.collectAll(partition.replicas().stream()
-                        .map(node -> digestReplica(partition.id(), node))
+                        .map(node -> digestReplica(
+                                partition.id(), node, samplesByNode.computeIfAbsent(node, _ -> new HashSample())))
                         .toList())
-                .thenAccept(digests -> digestsByPartition.put(
-                        partition.id(),
-                        digests.stream().flatMap(Optional::stream).toList()));
+                .thenAccept(results -> {
+                    List<Digest> digests =
+                            results.stream().flatMap(Optional::stream).toList();
+                    digestsByPartition.put(partition.id(), digests);
+                    findMismatch(partition.id(), digests, samplesByNode)
+                            .ifPresent(mismatch -> mismatchesByPartition.put(partition.id(), mismatch));
+                });
     }
 
-    private CompletableFuture<Optional<Digest>> digestReplica(int partition, String node) {
+    private CompletableFuture<Optional<Digest>> digestReplica(int partition, String node, HashSample sample) {
         if (!snapshot.isPinned(partition, node)) {
             skippedNodes.add(node);
             return CompletableFuture.completedFuture(Optional.empty());
         }
         LongSummaryStatistics hashes = new LongSummaryStatistics();
         return snapshot.scanReplica(partition, node, SCANS, (_, page) -> {
-                    addHashes(page, hashes);
+                    addHashes(page, hash -> {
+                        hashes.accept(hash);
+                        sample.addHash(hash);
+                    });
                     return CompletableFuture.completedFuture(null);
                 })
                 .thenApply(_ -> Optional.of(new Digest(node, hashes.getCount(), hashes.getSum())))
@@ -135,7 +155,7 @@ final class ReplicaComparison {
                 });
     }
 
-    private void addHashes(Records page, LongSummaryStatistics hashes) {
+    private void addHashes(Records page, LongConsumer hashes) {
         LongStream.of(page.fingerprints()).forEach(hashes);
         page.vertices().stream().mapToLong(ReplicaComparison::hashVertex).forEach(hashes);
         page.claims().stream()

@@ -65,6 +65,10 @@ final class ReplicaRefill {
                             .formatted(report.skippedNodes()));
         }
         CompletableFuture<Void> result = CompletableFuture.completedFuture(null);
+        if (report.hasUnrelatedReplicas()) {
+            // The closing comparison names them. In the other partitions, the largest replica may be foreign too.
+            return result;
+        }
         for (Mismatch mismatch : report.mismatches()) {
             if (!chooseSources(mismatch).isEmpty()) {
                 result = result.thenCompose(_ -> {

@@ -26,6 +26,15 @@ public record ReplicaReport(
         }
     }
 
-    /** The replicas of one partition. {@code intact} is empty if the comparison cannot tell which are. */
-    public record Mismatch(int partition, List<Digest> intact, List<Digest> damaged) {}
+    /**
+     * The replicas of one partition. {@code intact} is empty if the comparison cannot tell which are.
+     *
+     * @param hasUnrelatedReplicas whether the largest replica lacks most records of another, and has no more copies than that one
+     */
+    public record Mismatch(int partition, List<Digest> intact, List<Digest> damaged, boolean hasUnrelatedReplicas) {}
+
+    /** Returns whether some node may have the data of another graph, so that no record count shows which replica to keep. */
+    public boolean hasUnrelatedReplicas() {
+        return mismatches.stream().anyMatch(Mismatch::hasUnrelatedReplicas);
+    }
 }
