@@ -20,3 +20,5 @@ Seconds for a loop with 3^n paths, of which three reach the write; one run each 
 | `emit().times(n).hasId(v)` | 0.2.0 | 0.20 | 0.64 | 2.12 | Timeout |
 | | Before | 0.24 | 1.96 | Timeout | Timeout |
 | | After | 0.16 | 0.12 | 0.13 | 0.08 |
+
+`KnownQueryIssuesTest.mergesThePathsOfALoopWithASkipBeforeAWrite` is expected to fail. Every copy reaches the `skip()`, so none ends the splitting.

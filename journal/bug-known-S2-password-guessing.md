@@ -14,3 +14,4 @@ hashing tells it from a guess, and behind a load balancer all clients have one a
 **Cost.** One entry per user.
 
 **Test.** `AuthenticatorTest.acceptsAKnownPasswordAtOnceAfterAReloadAndDuringGuessing` and `acceptsAFirstLoginDuringGuessingAtAnotherName`.
+`KnownOperatorIssuesTest.acceptsAFirstLoginDuringGuessingAtItsName` is expected to fail.

@@ -18,7 +18,8 @@ a disconnect on the server. They now check for it just before each change; a rep
 repairs and the finalization also send `Expect: 100-continue`, with `{}` as the body if they have none.
 
 **Cost.** One more round trip per request. A server that is paused just after it asked for the body, behind a proxy that does
-not pass the disconnect on, can still run the request late.
+not pass the disconnect on, can still run the request late. It gets the bytes of a live client, so only a precondition or a deadline in the request
+could help; neither was built. `KnownOperatorIssuesTest.refusesTheDropOfAFailedCommandThatAProxyDeliversLate` is expected to fail.
 
 **Test.** `ExpiryTest.runsNoCommandWhoseClientDisconnectedWhileTheFrontServerWasPaused`, `VertexCommandTest`,
 `OperatorCommandFaultTest`, `ReplicaComparisonTest.cancelledRepairChangesNothing` and

@@ -13,3 +13,4 @@
   those that the fallback does not send to storage. Both only cause a conflict that the default isolation has too.
 - **Tests:** `CheckThenWriteTest.snapshotChecksAreNotValidatedIfTheAddedEdgeFailsTheirFilters`, which fails without the fix, and
   `snapshotLookupOfTheAddedEdgeIsValidatedAfterOtherChecks`; `SnapshotEdgeCheckTest` for the front server's filters.
+  `KnownQueryIssuesTest.commitsASnapshotWriteOnTheFallbackWhoseEdgeFailsItsCheck` is expected to fail.
