@@ -7,10 +7,12 @@ damaged, and the repair copied the foreign graph over them.
 
 **Cause.** The replica with the most records counted as intact. That holds only if the others are what remains of it.
 
-**Fix.** The comparison keeps the 4,096 smallest record hashes of each replica. If the largest replica lacks most sampled records of one with at least as many copies,
+**Fix.** The comparison keeps the 4,096 smallest hashes of the vertex ids of each replica. If the largest replica lacks a sampled id of one with more copies, or most of one with as many,
 no replica counts as intact, no node is named, and the repair replaces nothing. Trusting the majority there was rejected: two emptied replicas that
 then received writes can look the same.
 
-**Cost.** The operator must tell which node is foreign. A foreign graph that has most of the cluster's records, or is thousands of times larger in every partition, is not recognized.
+**Failed attempts.** Hashes of whole records made damaged majorities look foreign. Requiring that most records are missing did not fix the case on real processes: Raft had appended most of the cluster's entries to the foreign log.
+
+**Cost.** The operator must tell which node is wrong, also if a damaged majority has a vertex that the intact replica lacks. A foreign replica that has all sampled ids of the others is not recognized.
 
 **Tests.** `ForeignReplicaTest`, `HashSampleTest`.

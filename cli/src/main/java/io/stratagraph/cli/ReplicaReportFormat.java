@@ -35,7 +35,7 @@ final class ReplicaReportFormat {
         }
         if (report.hasUnrelatedReplicas()) {
             lines.add(
-                    "Some replicas have few records in common, so a node may have the data directory of another cluster, and the sizes above do not show which is intact. Move the directory of that node aside, restart it with an empty one, and verify again. Or restore a backup into a new cluster.");
+                    "The largest replica lacks vertices that the others have, so its node may have the data directory of another cluster. If so, move that directory aside, restart the node with an empty one, and verify again. Or restore a backup into a new cluster.");
         } else if (!report.mismatches().isEmpty() && report.skippedNodes().isEmpty()) {
             lines.add(formatRemedy(report.nodesToRefill()));
             lines.add("Then run `index repair`, since an index may have been built from a damaged replica.");

@@ -15,12 +15,21 @@ final class HashSample {
         }
     }
 
+    /** Returns whether the samples show a record of {@code other} that this set lacks. */
+    boolean lacksAnyOf(HashSample other) {
+        return countMissingHashes(other) > 0;
+    }
+
     /** Estimates whether this set lacks more than half of the records of {@code other}. */
     boolean lacksMostOf(HashSample other) {
-        long missingCount = other.hashes.stream()
+        return countMissingHashes(other)
+                > other.hashes.stream().filter(hashes::contains).count();
+    }
+
+    private long countMissingHashes(HashSample other) {
+        return other.hashes.stream()
                 .filter(hash -> covers(hash) && !hashes.contains(hash))
                 .count();
-        return missingCount > other.hashes.stream().filter(hashes::contains).count();
     }
 
     private boolean covers(long hash) {

@@ -1,5 +1,6 @@
 package io.stratagraph.protocol.audit;
 
+import io.stratagraph.model.ElementId;
 import io.stratagraph.model.Slots;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.VertexRecord;
@@ -23,7 +24,6 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
@@ -61,7 +61,7 @@ final class ReplicaComparison {
 
     /**
      * Damage removes records, so the intact replicas are those with the most records, and among those the most numerous equal ones.
-     * A larger replica that lacks most records of the others is not what they were before such damage.
+     * A larger replica outvotes more numerous ones only if it has their vertices, as they had before such damage.
      */
     private static Optional<Mismatch> findMismatch(
             int partition, List<Digest> digests, Map<String, HashSample> samplesByNode) {
@@ -77,9 +77,14 @@ final class ReplicaComparison {
                 .toList();
         HashSample bestSample = Objects.requireNonNull(samplesByNode.get(best.node()));
         boolean hasUnrelatedReplicas = digests.stream()
-                .filter(digest ->
-                        digest.hasRecordCount() && countCopies.applyAsLong(digest) >= countCopies.applyAsLong(best))
-                .anyMatch(digest -> bestSample.lacksMostOf(Objects.requireNonNull(samplesByNode.get(digest.node()))));
+                .filter(Digest::hasRecordCount)
+                .anyMatch(digest -> {
+                    HashSample sample = Objects.requireNonNull(samplesByNode.get(digest.node()));
+                    long extraCopyCount = countCopies.applyAsLong(digest) - countCopies.applyAsLong(best);
+                    return extraCopyCount > 0
+                            ? bestSample.lacksAnyOf(sample)
+                            : extraCopyCount == 0 && bestSample.lacksMostOf(sample);
+                });
         List<Digest> intact = haveSameContent(candidates) && !hasUnrelatedReplicas ? candidates : List.of();
         return Optional.of(new Mismatch(
                 partition,
@@ -133,10 +138,9 @@ final class ReplicaComparison {
         }
         LongSummaryStatistics hashes = new LongSummaryStatistics();
         return snapshot.scanReplica(partition, node, SCANS, (_, page) -> {
-                    addHashes(page, hash -> {
-                        hashes.accept(hash);
-                        sample.addHash(hash);
-                    });
+                    addHashes(page, hashes);
+                    // Damage can change the content of a vertex, but it adds no id.
+                    page.vertices().forEach(vertex -> sample.addHash(hashBytes(ElementId.CODEC.toBytes(vertex.id()))));
                     return CompletableFuture.completedFuture(null);
                 })
                 .thenApply(_ -> Optional.of(new Digest(node, hashes.getCount(), hashes.getSum())))
@@ -155,7 +159,7 @@ final class ReplicaComparison {
                 });
     }
 
-    private void addHashes(Records page, LongConsumer hashes) {
+    private void addHashes(Records page, LongSummaryStatistics hashes) {
         LongStream.of(page.fingerprints()).forEach(hashes);
         page.vertices().stream().mapToLong(ReplicaComparison::hashVertex).forEach(hashes);
         page.claims().stream()

@@ -29,7 +29,7 @@ public record ReplicaReport(
     /**
      * The replicas of one partition. {@code intact} is empty if the comparison cannot tell which are.
      *
-     * @param hasUnrelatedReplicas whether the largest replica lacks most records of another, and has no more copies than that one
+     * @param hasUnrelatedReplicas whether the largest replica lacks a vertex of more numerous equal ones, or most vertices of as many
      */
     public record Mismatch(int partition, List<Digest> intact, List<Digest> damaged, boolean hasUnrelatedReplicas) {}
 

@@ -12,7 +12,7 @@ class HashSampleTest {
     void tellsASubsetFromAnUnrelatedSet(int recordCount, int otherRecordCount) {
         HashSample sample = createSample(1, recordCount);
 
-        assertThat(sample.lacksMostOf(createSample(1, otherRecordCount))).isFalse();
+        assertThat(sample.lacksAnyOf(createSample(1, otherRecordCount))).isFalse();
         assertThat(sample.lacksMostOf(createSample(1, 0))).isFalse();
         assertThat(sample.lacksMostOf(createSample(2, otherRecordCount))).isTrue();
     }

@@ -15,6 +15,8 @@ import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Gives storage1 the vertices that another cluster has in partition 0, and audits the result. */
 class ForeignReplicaTest {
@@ -25,9 +27,11 @@ class ForeignReplicaTest {
     private final StorageCluster cluster = new StorageCluster(1);
     private final StorageClient client = addVertices(cluster, 0, VERTEX_COUNT);
 
-    @Test
-    void neverReplacesTheMajorityWithALargerForeignReplica() {
-        installForeignReplica(3 * VERTEX_COUNT);
+    /** A foreign replica gets those of the cluster's vertices that are logged after the end of its own log. */
+    @ParameterizedTest
+    @ValueSource(ints = {VERTEX_COUNT / 5, VERTEX_COUNT})
+    void neverReplacesTheMajorityWithALargerForeignReplica(int firstId) {
+        installForeignReplica(firstId, 3 * VERTEX_COUNT);
         ReplicaReport report = compareReplicas();
         assertThat(report.hasUnrelatedReplicas()).isTrue();
         assertThat(report.nodesToRefill()).isEmpty();
@@ -39,7 +43,7 @@ class ForeignReplicaTest {
 
     @Test
     void namesTheNodeOfASmallerForeignReplica() {
-        installForeignReplica(VERTEX_COUNT / 3);
+        installForeignReplica(VERTEX_COUNT, VERTEX_COUNT / 3);
 
         assertThat(compareReplicas().nodesToRefill()).containsExactly("storage1");
     }
@@ -53,9 +57,9 @@ class ForeignReplicaTest {
         return writer;
     }
 
-    private void installForeignReplica(int vertexCount) {
+    private void installForeignReplica(int firstId, int vertexCount) {
         StorageCluster other = new StorageCluster(2);
-        addVertices(other, VERTEX_COUNT, vertexCount);
+        addVertices(other, firstId, vertexCount);
         KeyValueStore store = cluster.getStore(cluster.nodes.getFirst());
         WriteBatch batch = new WriteBatch();
         forEachVertex(store, (key, _) -> batch.delete(key));
