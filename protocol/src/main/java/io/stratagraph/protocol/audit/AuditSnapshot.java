@@ -16,10 +16,12 @@ import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
 import io.stratagraph.protocol.cluster.ReplicaMonitor;
 import io.stratagraph.runtime.Cancellable;
+import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.Rpc;
+import io.stratagraph.runtime.RpcException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -41,14 +43,18 @@ final class AuditSnapshot {
     private static final long MAX_READ_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
     private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
     private static final long UNPINNED_PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int MAX_PAGE_ATTEMPT_COUNT = 4;
+    private static final long PAGE_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private final EventLoop loop;
     private final Rpc rpc;
     private final ClusterView view;
     private final ClusterMap map;
     private final PinnedSnapshot pinned;
 
-    private AuditSnapshot(Rpc rpc, ClusterView view, ClusterMap map, PinnedSnapshot pinned) {
-        this.rpc = rpc;
+    private AuditSnapshot(NodeRuntime runtime, ClusterView view, ClusterMap map, PinnedSnapshot pinned) {
+        this.loop = runtime.getLoop();
+        this.rpc = runtime.getRpc();
         this.view = view;
         this.map = map;
         this.pinned = pinned;
@@ -68,7 +74,7 @@ final class AuditSnapshot {
         return pins.thenCompose(pinned -> {
             Cancellable renewal = runtime.getLoop()
                     .scheduleRepeating(PinnedSnapshot.RENEWAL_PERIOD.toNanos(), () -> pinned.renewPins(runtime, view));
-            return Futures.callSafely(() -> body.apply(new AuditSnapshot(runtime.getRpc(), view, map, pinned)))
+            return Futures.callSafely(() -> body.apply(new AuditSnapshot(runtime, view, map, pinned)))
                     .whenComplete((_, _) -> {
                         renewal.cancel();
                         PinnedSnapshot.unpinAllPartitions(runtime, view, pinned.id());
@@ -177,10 +183,7 @@ final class AuditSnapshot {
             byte @Nullable [] cursor,
             Function<Records, CompletableFuture<Void>> visitor,
             CompletableFuture<Void> result) {
-        sendRequest(
-                        nodeName,
-                        new GraphAuditMethods.Request(pinned.id(), partition, scan, cursor),
-                        FIRST_READ_TIMEOUT_NANOS)
+        readPage(nodeName, new GraphAuditMethods.Request(pinned.id(), partition, scan, cursor), 1)
                 .thenCompose(page -> visitor.apply(page).thenApply(_ -> page))
                 .whenComplete((page, error) -> {
                     if (error != null) {
@@ -191,6 +194,19 @@ final class AuditSnapshot {
                         visitPage(partition, nodeName, scan, page.cursor(), visitor, result);
                     }
                 });
+    }
+
+    /** A replica whose scan ends with {@code REMOTE_FAILURE} counts as damaged, so the failure must recur at the same page. */
+    private CompletableFuture<Records> readPage(String nodeName, GraphAuditMethods.Request request, int attempt) {
+        return sendRequest(nodeName, request, FIRST_READ_TIMEOUT_NANOS)
+                .exceptionallyCompose(error -> isRemoteFailure(error) && attempt < MAX_PAGE_ATTEMPT_COUNT
+                        ? loop.delay(PAGE_RETRY_DELAY_NANOS).thenCompose(_ -> readPage(nodeName, request, attempt + 1))
+                        : CompletableFuture.failedFuture(error));
+    }
+
+    static boolean isRemoteFailure(Throwable error) {
+        return Futures.unwrap(error) instanceof RpcException failure
+                && failure.getKind() == RpcException.Kind.REMOTE_FAILURE;
     }
 
     private <K, V> CompletableFuture<List<V>> lookUp(

@@ -13,7 +13,6 @@ import io.stratagraph.protocol.audit.ReplicaReport.Digest;
 import io.stratagraph.protocol.audit.ReplicaReport.Mismatch;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
 import io.stratagraph.runtime.Futures;
-import io.stratagraph.runtime.RpcException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -150,8 +149,7 @@ final class ReplicaComparison {
                             partition,
                             node,
                             Futures.unwrap(error).getMessage());
-                    if (Futures.unwrap(error) instanceof RpcException failure
-                            && failure.getKind() == RpcException.Kind.REMOTE_FAILURE) {
+                    if (AuditSnapshot.isRemoteFailure(error)) {
                         return Optional.of(Digest.ofUndecodable(node));
                     }
                     skippedNodes.add(node);

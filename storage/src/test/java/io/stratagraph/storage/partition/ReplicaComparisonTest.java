@@ -19,10 +19,12 @@ import io.stratagraph.protocol.audit.GraphAudit;
 import io.stratagraph.protocol.audit.GraphAuditMethods;
 import io.stratagraph.protocol.audit.ReplicaReport;
 import io.stratagraph.runtime.KeyValueIterator;
+import io.stratagraph.runtime.Rpc;
 import io.stratagraph.runtime.RpcException;
 import io.stratagraph.runtime.WriteBatch;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.storage.partition.state.PartitionKeys;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -252,6 +254,30 @@ class ReplicaComparisonTest {
                                 new RpcException(RpcException.Kind.REMOTE_FAILURE, "Unknown token")));
 
         assertThat(verifyGraph().replicas().nodesToRefill()).containsExactly(node.getName());
+    }
+
+    @Test
+    void doesNotNameAReplicaWhoseScanFailsOnce() {
+        SimulatedNode leader = cluster.getLeader(0);
+        Rpc rpc = cluster.getRuntime(cluster.getOtherNodes(leader).getFirst()).getRpc();
+        AtomicBoolean hasFailed = new AtomicBoolean();
+        // The replaced handler cannot be restored, so the equal replica of the leader serves the later reads.
+        rpc.register(
+                GraphAuditMethods.READ,
+                (_, request) -> hasFailed.getAndSet(true)
+                        ? rpc.call(
+                                leader.getAddress(),
+                                GraphAuditMethods.READ,
+                                request,
+                                Duration.ofSeconds(1).toNanos())
+                        : CompletableFuture.failedFuture(
+                                new RpcException(RpcException.Kind.REMOTE_FAILURE, "Cancelled")));
+
+        AuditReport report = verifyGraph();
+
+        assertThat(hasFailed).isTrue();
+        assertThat(report.hasDamagedReplicas()).isFalse();
+        assertThat(report.replicas().skippedNodes()).isEmpty();
     }
 
     @Test
