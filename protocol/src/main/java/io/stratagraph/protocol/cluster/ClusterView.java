@@ -372,6 +372,17 @@ public final class ClusterView implements AutoCloseable {
         return expelledNodes.contains(nodeName);
     }
 
+    /** Returns a sentence for an error message if only the {@link ExpelledNodesFile} says that configured voters are expelled. */
+    String describeIgnoredVoters() {
+        List<String> names = config.metadataVoters().keySet().stream()
+                .filter(this::isExpelled)
+                .toList();
+        return names.isEmpty() || map.isPlaced() || config.node().role() == NodeRole.STORAGE
+                ? ""
+                : " Node=%s ignores the decommissioned nodes=%s. Only if all storage disks were restored from copies older than that decommission: stop it, delete %sfiles/expelled-nodes in its data directory, and start it."
+                        .formatted(config.name(), names, config.node().role() == NodeRole.FRONT ? "front/" : "");
+    }
+
     /** An expelled node may lead a metadata partition that has lost the decommission, and so keep this view from a leader. */
     void notifyExpelledNodes() {
         addresses.forEach(expelledNodes::notifyIfExpelled);

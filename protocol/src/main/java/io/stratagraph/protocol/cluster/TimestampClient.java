@@ -385,10 +385,11 @@ final class TimestampClient {
             view.notifyExpelledNodes();
             finishBatch();
             StratagraphException error = StratagraphException.retryable(
-                    "The metadata partition has no confirmed leader: of voters=%s, only %s responded. `cluster status` says what to do."
+                    "The metadata partition has no confirmed leader: of voters=%s, only %s responded. `cluster status` says what to do.%s"
                             .formatted(
                                     view.getMetadataCandidates(),
-                                    replies.stream().map(Reply::nodeName).toList()));
+                                    replies.stream().map(Reply::nodeName).toList(),
+                                    view.describeIgnoredVoters()));
             batch.callers.forEach(caller -> caller.completeExceptionally(error));
         }
     }

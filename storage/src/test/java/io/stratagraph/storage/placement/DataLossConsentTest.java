@@ -325,6 +325,38 @@ class DataLossConsentTest {
     }
 
     @Test
+    void frontServerForgetsADecommissionOnceAllVotersHaveOlderDisks() {
+        startCluster(5);
+        SimulatedNode front = cluster.simulation.addNode("front2");
+        cluster.startFront(front);
+        Map<String, SimulatedNode.DiskImage> oldDisks = new HashMap<>();
+        cluster.machines.forEach((name, machine) -> oldDisks.put(name, machine.captureDisk()));
+        cluster.decommission("storage1", "storage2");
+        cluster.waitUntilSettled();
+        front.crash();
+        cluster.machines.forEach((name, machine) -> {
+            machine.crash();
+            machine.restoreDisk(oldDisks.get(name));
+        });
+        cluster.simulation
+                .getNetwork()
+                .addInterceptor(message -> message.getMethod().id() == EXPEL_NODE_METHOD_ID
+                        && !message.getSource().equals(front));
+
+        List.of("storage1", "storage2", "storage3", "storage4").forEach(cluster::startNode);
+        ClusterView view = cluster.startFront(front);
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThatThrownBy(() -> cluster.simulation.await(view.getTimestamp()))
+                .as("storage5 may have the later history")
+                .hasMessageContaining("nodes=[storage1, storage2]")
+                .hasMessageContaining("delete front/files/expelled-nodes");
+        cluster.startNode("storage5");
+        cluster.simulation.runUntil(view::isReady, Duration.ofSeconds(30));
+        assertThat(view.getMap().decommissions()).isEmpty();
+    }
+
+    @Test
     void decommissionsOfAnotherClusterDoNotConcernAFrontServer() {
         startCluster(3);
         SimulatedNode front = cluster.simulation.addNode("front2");
