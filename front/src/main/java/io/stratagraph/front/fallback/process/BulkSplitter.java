@@ -22,9 +22,28 @@ final class BulkSplitter {
 
     private long lastTargetCount;
 
+    /** Whether only the remaining copies of the current traverser may be taken. */
+    private boolean isInputPaused;
+
     BulkSplitter(WorkBudget budget, @Nullable BulkSplitter target) {
         this.budget = budget;
         this.target = target;
+    }
+
+    long getOutputCount() {
+        return outputCount;
+    }
+
+    boolean hasRemainingCopies() {
+        return lastSource != null;
+    }
+
+    boolean isInputPaused() {
+        return isInputPaused;
+    }
+
+    void setInputPaused(boolean isPaused) {
+        isInputPaused = isPaused;
     }
 
     /** Returns a copy of {@code source} with one unit of its bulk, or {@code source} itself with all that remains. */

@@ -1,5 +1,6 @@
 package io.stratagraph.front.fallback.process;
 
+import io.stratagraph.front.fallback.semantics.Steps;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.TraversalStrategy;
@@ -49,7 +50,7 @@ final class BulkingStrategy extends AbstractTraversalStrategy<TraversalStrategy.
     public void apply(Traversal.Admin<?, ?> root) {
         if (!root.isRoot()
                 || root.getSideEffects().getSackInitialValue() != null
-                || hasRequirement(root, TraverserRequirement.ONE_BULK)) {
+                || Steps.hasRequirement(root, TraverserRequirement.ONE_BULK)) {
             return;
         }
         if (!TraversalHelper.hasStepOfAssignableClassRecursively(DropStep.class, root)) {
@@ -60,13 +61,9 @@ final class BulkingStrategy extends AbstractTraversalStrategy<TraversalStrategy.
             // Repeats the body of repeat().times(n), if it consists of moves and has() steps.
             TraversalHelper.applyTraversalRecursively(RepeatUnrollStrategy.instance()::apply, root);
         }
-        if (!hasRequirement(root, TraverserRequirement.PATH)) {
+        if (!Steps.hasRequirement(root, TraverserRequirement.PATH)) {
             insertBarriers(root, false);
         }
-    }
-
-    static boolean hasRequirement(Traversal.Admin<?, ?> root, TraverserRequirement requirement) {
-        return root.getSteps().stream().anyMatch(step -> step.getRequirements().contains(requirement));
     }
 
     private static boolean preventsUnrolling(Step<?, ?> step) {

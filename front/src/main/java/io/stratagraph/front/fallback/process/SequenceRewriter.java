@@ -14,8 +14,6 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.map.OrderGlobalStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.UnfoldStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.InjectStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.EmptyStep;
-import org.apache.tinkerpop.gremlin.process.traversal.traverser.TraverserRequirement;
-import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalHelper;
 
 /** Gives the results of sorts, branches and {@code inject()} the order that they have on the executor. It must follow every edit of the steps. */
 final class SequenceRewriter {
@@ -32,7 +30,7 @@ final class SequenceRewriter {
                 }
             } else if (step instanceof OrderGlobalStep && mustKeepSequence(step)) {
                 Steps.writeField(step, "traverserSet", new TraverserSequence<>());
-            } else if (step instanceof InjectStep && !requestsMerging(step)) {
+            } else if (step instanceof InjectStep && !Steps.requestsMerging(step)) {
                 Steps.replaceInputBuffer(step, new TraverserSequence<>());
             }
         }
@@ -49,14 +47,7 @@ final class SequenceRewriter {
     private static boolean mustKeepSequence(Step<?, ?> step) {
         return followsSequence(step)
                 && !(step.getTraversal().getParent() instanceof Grouping)
-                && !requestsMerging(step);
-    }
-
-    /** Returns whether the query of {@code step} has a merge operator for sacks or no bulk, which make merging part of its result. */
-    private static boolean requestsMerging(Step<?, ?> step) {
-        Traversal.Admin<?, ?> root = TraversalHelper.getRootTraversal(step.getTraversal());
-        return root.getSideEffects().getSackMerger() != null
-                || BulkingStrategy.hasRequirement(root, TraverserRequirement.ONE_BULK);
+                && !Steps.requestsMerging(step);
     }
 
     /** Returns whether a sort precedes {@code step}, or a list of values or ids without a move in between. */

@@ -1,5 +1,6 @@
 package io.stratagraph.front.fallback.process;
 
+import io.stratagraph.front.fallback.semantics.Steps;
 import io.stratagraph.front.fallback.semantics.ValueSemantics;
 import io.stratagraph.front.fallback.structure.AdjacencyRequest;
 import io.stratagraph.front.fallback.structure.TransactionGraph;
@@ -64,8 +65,8 @@ public final class StorageStrategy extends AbstractTraversalStrategy<TraversalSt
         ValueSemantics.correctPredicates(root);
         TraversalHelper.applyTraversalRecursively(StorageStrategy::prepareSteps, root);
         TraversalHelper.applyTraversalRecursively(CountLimiter::limitFinalCount, root);
-        boolean hasBulk = BulkingStrategy.hasRequirement(root, TraverserRequirement.BULK)
-                && !BulkingStrategy.hasRequirement(root, TraverserRequirement.ONE_BULK);
+        boolean hasBulk = Steps.hasRequirement(root, TraverserRequirement.BULK)
+                && !Steps.hasRequirement(root, TraverserRequirement.ONE_BULK);
         boolean isMutating = TraversalHelper.anyStepRecursively(StepEffects::isMutation, root);
         TraversalHelper.applyTraversalRecursively(
                 traversal -> replaceReadSteps(traversal, graph, hasBulk, isMutating), root);

@@ -17,6 +17,8 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.filter.DropStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.RangeGlobalStepContract;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.SampleGlobalStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.TailGlobalStepContract;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.AddEdgeStepContract;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.AddVertexStepContract;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.CoalesceStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.FlatMapStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.FoldStep;
@@ -62,12 +64,8 @@ final class UnbulkPlanner {
 
     private final WorkBudget budget;
 
-    /** Copies that merge again, as they do in a loop, would combine their sack with itself. */
-    private final boolean mergesSacks;
-
-    private UnbulkPlanner(Traversal.Admin<?, ?> root, WorkBudget budget) {
+    private UnbulkPlanner(WorkBudget budget) {
         this.budget = budget;
-        this.mergesSacks = root.getSideEffects().getSackMerger() != null;
     }
 
     /**
@@ -75,7 +73,36 @@ final class UnbulkPlanner {
      * that were made for the earlier traversers. Child traversals are included.
      */
     static void insertInto(Traversal.Admin<?, ?> root, WorkBudget budget) {
-        new UnbulkPlanner(root, budget).planTraversal(root, null);
+        UnbulkPlanner planner = new UnbulkPlanner(budget);
+        if (root.getSideEffects().getSackMerger() == null) {
+            planner.planTraversal(root, null);
+        } else {
+            Steps.forEachStep(root, planner::splitForOneStep);
+        }
+    }
+
+    /** Copies that merge again would combine their sack with itself, so they exist only within a step that needs them. */
+    private void splitForOneStep(Step<?, ?> step) {
+        Traversal.Admin<?, ?> traversal = step.getTraversal();
+        int index = Steps.findIndex(step);
+        boolean hasGlobalChildren = step instanceof TraversalParent parent
+                && !parent.getGlobalChildren().isEmpty();
+        boolean needsCopies = hasGlobalChildren
+                ? StepEffects.containsStep(((TraversalParent) step).getLocalChildren(), UnbulkPlanner::differsPerRun)
+                : ignoresBulk(step) || StepEffects.containsStep(step, UnbulkPlanner::writesPerTraverser);
+        if (!needsCopies || (index == 0 && traversal.isRoot())) {
+            return;
+        }
+        BulkSplitter splitter = new BulkSplitter(budget, null);
+        if (!hasGlobalChildren && !(step instanceof Barrier) && !addsElement(step)) {
+            traversal.addStep(index + 1, new RebulkStep<>(traversal, splitter));
+        }
+        insertStep(traversal, index, splitter);
+    }
+
+    /** Such a step has another output for each copy. */
+    private static boolean addsElement(Step<?, ?> step) {
+        return step instanceof AddVertexStepContract || step instanceof AddEdgeStepContract;
     }
 
     private void planTraversal(Traversal.Admin<?, ?> traversal, @Nullable Target outerTarget) {
@@ -90,7 +117,7 @@ final class UnbulkPlanner {
             }
             target = StepEffects.isFullBarrier(step) ? null : target;
             boolean precedesWrite = target != null && target.precedesWrite;
-            planChildren(step, precedesWrite && !mergesSacks ? target : null);
+            planChildren(step, precedesWrite ? target : null);
             boolean writes = StepEffects.containsStep(step, UnbulkPlanner::writesPerTraverser);
             if (writes || ignoresBulk(step) || (target != null && dependsOnEarlierInputs(step))) {
                 target = new Target(step, precedesWrite || writes);

@@ -3,6 +3,7 @@ package io.stratagraph.front.fallback.process;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.AbstractStep;
+import org.apache.tinkerpop.gremlin.process.traversal.util.FastNoSuchElementException;
 import org.jspecify.annotations.Nullable;
 
 /** Passes its input through a {@link BulkSplitter}. */
@@ -20,6 +21,9 @@ final class UnbulkStep<S> extends AbstractStep<S, S> {
     @Override
     @SuppressWarnings("ReferenceEquality") // A copy equals its source.
     protected Traverser.Admin<S> processNextStart() {
+        if (remainder == null && splitter.isInputPaused()) {
+            throw FastNoSuchElementException.instance();
+        }
         Traverser.Admin<S> source = remainder == null ? starts.next() : remainder;
         Traverser.Admin<S> output = splitter.takeTraverser(source);
         remainder = output == source ? null : source;

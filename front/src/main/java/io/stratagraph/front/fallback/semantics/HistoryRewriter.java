@@ -28,9 +28,9 @@ final class HistoryRewriter {
     }
 
     private static void rewriteSelection(Step<?, ?> step, Pop pop, Set<String> keys) {
-        if (pop == Pop.all || pop == Pop.mixed) {
+        if ((pop == Pop.all || pop == Pop.mixed) && !Steps.requestsMerging(step)) {
             // Without the whole path, TinkerPop records two visits of an equal value as one, and one visit of null as
-            // two.
+            // two. With it, traversers of different paths would not merge.
             Traversal.Admin<?, ?> root = TraversalHelper.getRootTraversal(step.getTraversal());
             root.addStep(new RequirementsStep<>(root, Set.of(TraverserRequirement.PATH)));
         }

@@ -16,6 +16,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.map.FlatMapStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.AbstractStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.EmptyStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.ExpandableStepIterator;
+import org.apache.tinkerpop.gremlin.process.traversal.traverser.TraverserRequirement;
 import org.apache.tinkerpop.gremlin.process.traversal.traverser.util.TraverserSet;
 import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalHelper;
 import org.apache.tinkerpop.gremlin.structure.util.StringFactory;
@@ -26,7 +27,7 @@ public final class Steps {
     private Steps() {}
 
     /** Visits every step at any depth, each after the steps of its children. {@code action} may edit the traversal. */
-    static void forEachStep(Traversal.Admin<?, ?> traversal, Consumer<Step<?, ?>> action) {
+    public static void forEachStep(Traversal.Admin<?, ?> traversal, Consumer<Step<?, ?>> action) {
         for (Step<?, ?> step : List.copyOf(traversal.getSteps())) {
             if (step instanceof TraversalParent parent) {
                 parent.getLocalChildren().forEach(child -> forEachStep(child, action));
@@ -61,6 +62,16 @@ public final class Steps {
 
     static TraversalSideEffects getSideEffects(Step<?, ?> step) {
         return TraversalHelper.getRootTraversal(step.getTraversal()).getSideEffects();
+    }
+
+    /** Returns whether the query of {@code step} has a merge operator for sacks or no bulk, which make merging part of its result. */
+    public static boolean requestsMerging(Step<?, ?> step) {
+        Traversal.Admin<?, ?> root = TraversalHelper.getRootTraversal(step.getTraversal());
+        return root.getSideEffects().getSackMerger() != null || hasRequirement(root, TraverserRequirement.ONE_BULK);
+    }
+
+    public static boolean hasRequirement(Traversal.Admin<?, ?> root, TraverserRequirement requirement) {
+        return root.getSteps().stream().anyMatch(step -> step.getRequirements().contains(requirement));
     }
 
     /** Returns an argument of a step for which TinkerPop has no accessor. */
