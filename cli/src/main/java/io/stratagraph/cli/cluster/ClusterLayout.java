@@ -80,11 +80,10 @@ public record ClusterLayout(
                         directory.resolve(name).toString()));
             }
         }
-        int voterCount = Math.max(shape.replicaCount(), shape.storageNodeCount() >= 10 ? 5 : 3);
         List<String> metadataVoters = nodes.stream()
                 .filter(node -> node.hasRole(NodeRole.STORAGE))
-                .limit(voterCount)
-                .map(node -> node.name() + "=" + node.toAddress())
+                .limit(ClusterFile.computeVoterCount(shape))
+                .map(LocalNode::toVoterEntry)
                 .toList();
         return new ClusterFile(ClusterFile.FORMAT_VERSION, shape, metadataVoters, memoryBytes, nodeArguments, nodes);
     }

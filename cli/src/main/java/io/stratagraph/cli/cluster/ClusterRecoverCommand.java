@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "recover",
         description = {
-            "Resume the partitions of which a majority of replicas came back with empty disks.",
+            "Resume the partitions of which a majority of replicas came back with empty or old disks, or whose sole replica has rebooted.",
             "Without --accept-data-loss, only name them. For dead nodes, use `node decommission`."
         })
 @SuppressWarnings("NullAway.Init")

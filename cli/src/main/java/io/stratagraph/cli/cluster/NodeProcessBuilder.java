@@ -142,7 +142,7 @@ final class NodeProcessBuilder {
                 "--port=" + node.port(),
                 "--admin-port=" + node.adminPort(),
                 "--data-directory=" + node.dataDirectory(),
-                "--cluster-directory=" + directory,
+                LocalNode.CLUSTER_DIRECTORY_OPTION + directory,
                 "--secret-file=" + directory.resolve(SECRET_FILE),
                 "--metadata=" + String.join(",", cluster.metadataVoters()),
                 "--storage=" + shape.storageNodeCount(),

@@ -81,17 +81,22 @@ final class NodeDecommissionCommand implements Callable<Integer> {
                 output.printProgress(
                         "%s is down and is declared lost. Acknowledged writes are lost only where a majority of a partition's replicas were lost or have old disks."
                                 .formatted(name));
+                retireLocalNode(name);
             }
         }
         for (String name : names) {
             waitUntilRemoved(client, recovery, name);
-            if (directory != null) {
-                LocalCluster.open(directory).retireNode(name);
-            }
+            retireLocalNode(name);
         }
         String nodes = String.join(",", names);
         output.printResult(new Result(nodes, "removed", isLost, recoveredPartitions), "Decommissioned " + nodes);
         return 0;
+    }
+
+    private void retireLocalNode(String name) throws IOException, InterruptedException {
+        if (directory != null) {
+            LocalCluster.open(directory).retireNode(name);
+        }
     }
 
     /** The operator's consent does not cover a majority that fails during the rebuild, which may take hours. */

@@ -119,10 +119,13 @@ final class PlacementAdvice {
         List<String> stale = configuredVoters.stream()
                 .filter(name -> map.findDecommissionState(name) != null)
                 .toList();
-        if (stale.size() > configuredVoters.size() / 2) {
+        List<String> remaining = map.metadata().listTargets().stream()
+                .filter(name -> map.findDecommissionState(name) == null)
+                .toList();
+        if (stale.size() > configuredVoters.size() / 2 && !remaining.isEmpty()) {
             notices.add(
                     "This front server's --metadata option names the decommissioned nodes %s. Before the next restart, list %s instead on every node."
-                            .formatted(stale, map.metadata().listTargets()));
+                            .formatted(stale, remaining));
         }
     }
 

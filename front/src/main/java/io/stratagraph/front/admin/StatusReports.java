@@ -8,6 +8,7 @@ import io.stratagraph.protocol.cluster.ClusterStatus;
 import io.stratagraph.protocol.cluster.ClusterStatus.NodeReport;
 import io.stratagraph.protocol.cluster.Decommission;
 import io.stratagraph.protocol.cluster.NodeInfo;
+import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.cluster.NodeStatus;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
 import io.stratagraph.protocol.cluster.ShardPlacement;
@@ -109,7 +110,11 @@ final class StatusReports {
                 node.zone(),
                 describeState(decommission, liveStatus),
                 status.replicas().stream().filter(NodeStatus.Replica::leader).count(),
-                status.replicas().size(),
+                node.role() == NodeRole.INDEX && liveStatus != null
+                        ? (int) map.shards().stream()
+                                .filter(shard -> shard.replicas().contains(node.name()))
+                                .count()
+                        : status.replicas().size(),
                 status.indexLag(),
                 report.heartbeat() == null || report.isDown()
                         ? null

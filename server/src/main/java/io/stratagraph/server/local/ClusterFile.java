@@ -101,16 +101,23 @@ public record ClusterFile(
                 formatVersion, shape, metadataVoters, settings.memoryBytes(), settings.arguments(), nodes);
     }
 
-    /** Replaces each metadata voter that is no longer among {@code newNodes} by another storage node. */
+    /** Returns the number of metadata voters of a new cluster of {@code shape}. */
+    public static int computeVoterCount(ClusterShape shape) {
+        return Math.min(
+                shape.storageNodeCount(), Math.max(shape.replicaCount(), shape.storageNodeCount() >= 10 ? 5 : 3));
+    }
+
+    /** Replaces each metadata voter that is no longer among {@code newNodes} by another storage node, once one has been launched. */
     public ClusterFile withNodes(List<LocalNode> newNodes) {
         List<String> storageNodes = newNodes.stream()
                 .filter(node -> node.hasRole(NodeRole.STORAGE))
-                .map(node -> node.name() + "=" + node.toAddress())
+                .filter(node -> node.pid() != 0 || metadataVoters.contains(node.toVoterEntry()))
+                .map(LocalNode::toVoterEntry)
                 .toList();
         List<String> voters = Stream.concat(
                         metadataVoters.stream().filter(storageNodes::contains), storageNodes.stream())
                 .distinct()
-                .limit(metadataVoters.size())
+                .limit(Math.max(metadataVoters.size(), computeVoterCount(shape)))
                 .toList();
         return new ClusterFile(formatVersion, shape, voters, memoryBytes, nodeArguments, newNodes);
     }

@@ -2,7 +2,10 @@ package io.stratagraph.server.local;
 
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.runtime.NodeAddress;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Optional;
 
 /**
@@ -14,6 +17,7 @@ import java.util.Optional;
  */
 public record LocalNode(String name, String role, long pid, int port, int adminPort, String dataDirectory) {
     public static final String HOST = "127.0.0.1";
+    public static final String CLUSTER_DIRECTORY_OPTION = "--cluster-directory=";
 
     public boolean hasRole(NodeRole expected) {
         return role.equals(expected.toString());
@@ -25,6 +29,11 @@ public record LocalNode(String name, String role, long pid, int port, int adminP
 
     public NodeAddress toAdminAddress() {
         return new NodeAddress(HOST, adminPort);
+    }
+
+    /** Returns this node's entry in {@code --metadata}. */
+    public String toVoterEntry() {
+        return name + "=" + toAddress();
     }
 
     public LocalNode withPid(long newPid) {
@@ -42,7 +51,24 @@ public record LocalNode(String name, String role, long pid, int port, int adminP
 
     /** Returns the process if it is running or paused. */
     public Optional<ProcessHandle> findProcess() {
-        return ProcessHandle.of(pid)
-                .filter(process -> process.info().commandLine().orElse("").contains(toProcessMarker() + " "));
+        return ProcessHandle.of(pid).filter(process -> {
+            ProcessHandle.Info info = process.info();
+            return info.commandLine().orElse("").contains(toProcessMarker() + " ")
+                    && info.arguments().stream().flatMap(Arrays::stream).noneMatch(this::namesOtherCluster);
+        });
+    }
+
+    /** A copy of a cluster's directory lists the processes of the original. One that was moved left no cluster at its old path. */
+    private boolean namesOtherCluster(String argument) {
+        if (!argument.startsWith(CLUSTER_DIRECTORY_OPTION)) {
+            return false;
+        }
+        Path directory = Path.of(argument.substring(CLUSTER_DIRECTORY_OPTION.length()));
+        try {
+            return Files.exists(directory.resolve(ClusterFile.NAME))
+                    && !Files.isSameFile(directory, Path.of(dataDirectory).getParent());
+        } catch (IOException _) {
+            return false;
+        }
     }
 }

@@ -3,11 +3,14 @@ package io.stratagraph.verification.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.cli.cluster.ClusterLayout;
+import io.stratagraph.cli.cluster.LocalCluster;
 import io.stratagraph.front.server.access.PasswordHash;
 import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.server.access.UserFile;
 import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.server.local.ClusterFile;
 import io.stratagraph.verification.cluster.TestCluster.CommandResult;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -76,6 +79,33 @@ class ClusterStartTest {
             assertThat(cluster.getCluster().getDirectory().resolve("cluster.json"))
                     .content()
                     .contains("--lanes=1", String.valueOf(2048L << 20));
+        }
+    }
+
+    @Test
+    void copyOfADirectoryDoesNotControlTheOriginal(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = TestCluster.start(
+                directory.resolve("original"), ClusterLayout.createSmall(1, 1, 1, 1, TestCluster.findFreeBasePort()))) {
+            Path file = cluster.getCluster().getDirectory().resolve(ClusterFile.NAME);
+            Path copy = Files.createDirectory(directory.resolve("copy"));
+            Files.copy(file, copy.resolve(ClusterFile.NAME));
+
+            assertFailure(
+                    TestCluster.runWithoutEndpoint(Stream.of("cluster", "start", "--directory=" + copy)),
+                    1,
+                    "another server uses its port");
+            LocalCluster.open(copy).stop();
+            assertThat(cluster.getCluster().getNodes())
+                    .allMatch(node -> node.findProcess().isPresent());
+
+            Path hiddenFile = Files.move(file, directory.resolve("hidden"));
+            try {
+                assertThat(LocalCluster.open(copy).getNodes())
+                        .as("a directory that was moved keeps its processes")
+                        .allMatch(node -> node.findProcess().isPresent());
+            } finally {
+                Files.move(hiddenFile, file);
+            }
         }
     }
 

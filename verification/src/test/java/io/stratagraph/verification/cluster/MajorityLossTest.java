@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.cli.cluster.LocalCluster;
+import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.server.local.ClusterFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.structure.T;
 import org.junit.jupiter.api.Tag;
@@ -123,6 +126,36 @@ class MajorityLossTest {
 
             waitForOutput(test, "of voters=[storage3]", "schema", "show");
         }
+    }
+
+    @Test
+    void lostNodesLeaveTheMetadataListBeforeTheirReplicasAreRebuilt() throws Exception {
+        try (TestCluster test = startCluster("cluster", 3, 3)) {
+            LocalCluster cluster = test.getCluster();
+            cluster.killNode("storage2");
+            cluster.killNode("storage3");
+            waitForStatus(test, "unreachable nodes=[storage2, storage3]");
+
+            waitForOutput(
+                    test,
+                    "cannot be rebuilt yet",
+                    "node",
+                    "decommission",
+                    "storage2",
+                    "storage3",
+                    "--accept-data-loss",
+                    "--directory=" + cluster.getDirectory());
+
+            assertThat(listVoterNames(cluster)).containsExactly("storage1");
+            waitForStatus(test, "list [storage1] instead");
+            cluster.addNode(NodeRole.STORAGE);
+            assertThat(listVoterNames(cluster)).containsExactly("storage1", "storage4");
+        }
+    }
+
+    private static Stream<String> listVoterNames(LocalCluster cluster) {
+        return ClusterFile.read(cluster.getDirectory()).metadataVoters().stream()
+                .map(entry -> entry.substring(0, entry.indexOf('=')));
     }
 
     private TestCluster startCluster(String name, int storageCount, int replicaCount) throws Exception {
