@@ -13,7 +13,7 @@ A second independent model found the same fault with the real Go driver: 5 payme
 committed. .NET has the same line, and gets the same check. Go's map has no order, so there the option must be alone in its strategy.
 
 **Cost.** A program that sets another option first must swap the calls. A Go program that combines options must use `WithStrategies()`.
-The .NET driver was only read.
+The .NET driver was only read. Setting an option again on a source that has it cannot be seen, and is only documented.
 
 **Test.** `TransactionSessionTest.refusesAnOptionThatTheDriverSharesWithOtherRequests`, and
 `DriverArgumentCheckTest.refusesAnOptionThatGoOrDotNetMayShareWithOtherRequests`.

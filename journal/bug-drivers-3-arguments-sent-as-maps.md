@@ -11,8 +11,9 @@ the members of the set are lost, and the other map may be meant.
 
 **Cost.** A JavaScript program that means such a map must write it in a script.
 
-**The first fix was too narrow.** A second independent model passed the `Set` in other bindings, `inject()` and `withSideEffect()`. Those are
-now all checked, except a binding that a step takes as its map of properties. A request that computes the maps of `mergeV()` or `mergeE()`
-may have empty maps inside its input, since rows such as `{onMatch: {}}` are common. A `Set` in such a row, or in `constant()`, is not recognized.
+**The first fix was too narrow.** A second independent model passed the `Set` in other bindings, `inject()` and `withSideEffect()`. Refusing
+every empty map there broke seven correct programs, as a third model showed. `JavaScriptSetCheck` therefore parses a script whose bindings have one, and refuses it
+only where it is injected, compared or stored, directly or through its key. A `Set` of a row that is only unfolded is not recognized, since rows with empty maps
+are unfolded the same way.
 
 **Test.** `TransactionSessionTest.refusesTheMapsThatJavaScriptSendsForASetOrALong`, and `DriverArgumentCheckTest`.

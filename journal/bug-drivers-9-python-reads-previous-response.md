@@ -11,10 +11,14 @@ and writes of a taken unique value returned normally.
 other messages or takes over 50 ms waits for a pong, and a new request discards it. Dates are truncated to microseconds, so that date is readable.
 With the real driver, all three triggers then gave no wrong result; after `tree()`, one further request raised an error.
 
+**The first version had three faults,** which a second independent model found. It missed a request that had waited in the socket of a paused server, so
+`PauseDetector` now causes a ping too. It skipped sessions of scripts. And a graceful stop waited only 2 s for the pong, and then lost the held message.
+A delay in the network still goes unnoticed; only a ping for every request would narrow that, at twice the round trips.
+
 **Rejected.** Closing the connection when a second request arrives: the driver never reconnects, and a response that was already sent goes unnoticed.
 Converting every type that the driver lacks: that leaves the timeout.
 
-**Cost.** One more round trip for those responses to Python. Sessions are not covered, because the report of a failed commit relies on an unread
+**Cost.** One more round trip for those responses to Python. `autoping=False` no longer works. The bytecode of `g.tx()` is not covered, because the report of a failed commit relies on an unread
 response. Neither is a driver whose user agent is disabled, which looks like other clients that do send concurrent requests.
 
 **Tests.** `AbandonedResponseTest`, and `DriverValuesTest.sendsPythonNoDateThatItWouldRoundPastItsLastYear`.

@@ -1,28 +1,34 @@
 package io.stratagraph.front.query;
 
 import io.stratagraph.model.value.CanonicalValues;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.Compare;
 import org.apache.tinkerpop.gremlin.process.traversal.Contains;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
+import org.apache.tinkerpop.gremlin.process.traversal.util.ConnectiveP;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Recognizes statements that add an edge unless they find it: {@code addE()} is a later branch of {@code coalesce()}, or is given a
- * value or a step label that an earlier read of edges tests for equality.
+ * Recognizes statements that add an edge unless they find it: {@code addE()} is a later branch of {@code coalesce()}, or a read of
+ * edges is tested for equality with a value or a step label that the statements also use elsewhere, as they must to describe the new edge.
  */
 final class EdgeUpsertDetector {
     private static final Set<String> EDGE_STEPS = Set.of("outE", "inE", "bothE");
-    private static final Set<String> TEST_STEPS = Set.of("has", "hasId", "is", "where", "as");
+    private static final Set<String> TEST_STEPS = Set.of("has", "hasId", "hasValue", "is", "where", "as", "any", "all");
+    private static final Set<String> SOURCE_STEPS = Set.of("V", "inject", "constant", "from", "to", "property");
 
-    private final Set<Object> testedValues = new HashSet<>();
-    private final Set<Object> writtenValues = new HashSet<>();
+    /** The steps whose last argument is the value, and follows its key. */
+    private static final Set<String> KEYED_STEPS = Set.of("has", "property");
+
+    private final List<Object> testedValues = new ArrayList<>();
+    private final Map<Object, Integer> useCounts = new HashMap<>();
     private boolean hasReadEdges;
     private boolean addsEdgeAsAlternative;
 
@@ -30,43 +36,51 @@ final class EdgeUpsertDetector {
 
     static boolean containsUpsert(List<Statement> statements) {
         EdgeUpsertDetector detector = new EdgeUpsertDetector();
-        statements.forEach(statement -> detector.visitTraversal(statement.bytecode(), false, false));
-        return detector.addsEdgeAsAlternative || !Collections.disjoint(detector.testedValues, detector.writtenValues);
+        statements.forEach(statement -> detector.visitTraversal(statement.bytecode(), false));
+        return detector.addsEdgeAsAlternative
+                || detector.testedValues.stream().anyMatch(value -> detector.useCounts.getOrDefault(value, 0) > 1);
     }
 
-    /** {@code describesEdge} holds inside the arguments of {@code addE()} and of the steps that follow it. */
-    private void visitTraversal(Bytecode traversal, boolean isAlternative, boolean describesEdge) {
-        boolean followsAddition = describesEdge;
+    private void visitTraversal(Bytecode traversal, boolean isAlternative) {
         for (Bytecode.Instruction step : traversal.getStepInstructions()) {
             String operator = step.getOperator();
             List<@Nullable Object> arguments = Arrays.asList(step.getArguments());
             hasReadEdges |= EDGE_STEPS.contains(operator);
-            if (operator.equals("addE")) {
-                followsAddition = true;
-                addsEdgeAsAlternative |= isAlternative;
-            } else if (!arguments.isEmpty() && followsAddition) {
-                collectValues(operator.equals("V") ? arguments : arguments.getLast(), writtenValues);
-            } else if (!arguments.isEmpty() && hasReadEdges && TEST_STEPS.contains(operator)) {
-                collectValues(arguments.getLast(), testedValues);
+            addsEdgeAsAlternative |= isAlternative && operator.equals("addE");
+            if (TEST_STEPS.contains(operator) || SOURCE_STEPS.contains(operator)) {
+                List<Object> values = new ArrayList<>();
+                if (KEYED_STEPS.contains(operator) && arguments.size() > 1) {
+                    collectValues(arguments.get(arguments.size() - 2), arguments.getLast(), values);
+                } else {
+                    collectValues(null, arguments, values);
+                }
+                values.forEach(value -> useCounts.merge(value, 1, Integer::sum));
+                if (hasReadEdges && TEST_STEPS.contains(operator)) {
+                    testedValues.addAll(values);
+                }
             }
             for (int index = 0; index < arguments.size(); index++) {
                 if (arguments.get(index) instanceof Bytecode child) {
-                    visitTraversal(child, isAlternative || (index > 0 && operator.equals("coalesce")), followsAddition);
+                    visitTraversal(child, isAlternative || (index > 0 && operator.equals("coalesce")));
                 }
             }
         }
     }
 
-    /** A boolean identifies no edge, and often recurs by chance. */
-    private static void collectValues(@Nullable Object argument, Set<Object> values) {
+    /** A boolean often recurs by chance, so it counts only with its {@code key}. Numbers that may be equal count as one. */
+    private static void collectValues(@Nullable Object key, @Nullable Object argument, List<Object> values) {
         switch (argument) {
+            case ConnectiveP<?> connective -> collectValues(key, connective.getPredicates(), values);
             case P<?> predicate -> {
                 if (predicate.getBiPredicate() == Compare.eq || predicate.getBiPredicate() == Contains.within) {
-                    collectValues(predicate.getValue(), values);
+                    collectValues(key, predicate.getValue(), values);
                 }
             }
-            case Collection<?> items -> items.forEach(item -> collectValues(item, values));
-            case Bytecode _, Boolean _ -> {}
+            case Collection<?> items -> items.forEach(item -> collectValues(key, item, values));
+            case Map<?, ?> map -> map.forEach((entryKey, value) -> collectValues(entryKey, value, values));
+            case Boolean flag -> values.add(Arrays.asList(key, flag));
+            case Number number -> values.add(number.doubleValue() + 0.0);
+            case Bytecode _ -> {}
             case null -> {}
             default -> values.add(CanonicalValues.canonicalize(argument));
         }

@@ -80,6 +80,17 @@ public final class Query {
         return statements.getLast().bytecode();
     }
 
+    /** Returns every traversal of {@code script}, unchecked, with a placeholder for each that is the argument of another. */
+    public static List<Bytecode> parseTraversals(String script, Map<String, ?> bindings) {
+        List<Bytecode> traversals = new ArrayList<>(1);
+        new ScriptParser(script, bindings, argument -> {
+                    traversals.add(argument.bytecode());
+                    return "";
+                })
+                .parseScript(statement -> traversals.add(statement.bytecode()), _ -> {});
+        return traversals;
+    }
+
     /** Makes the query return its plan in place of running. */
     public Query appendExplain() {
         if (isMutating() && hasArgumentStatements) {

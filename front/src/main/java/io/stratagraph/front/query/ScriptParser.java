@@ -142,7 +142,7 @@ final class ScriptParser {
                     bytecode.addStep("discard");
                 }
             } else if (name.startsWith("with") && bytecode.getStepInstructions().isEmpty()) {
-                bytecode.addSource(name, arguments.toArray());
+                SourceInstructions.appendSource(bytecode, name, arguments.toArray());
             } else {
                 bytecode.addStep(name, arguments.toArray());
             }

@@ -32,6 +32,11 @@ final class ForwardingResponder extends Responder {
     }
 
     @Override
+    void sendFinal(ByteBuf message) {
+        targetLoop.execute(() -> target.sendFinal(message));
+    }
+
+    @Override
     void sendError(ClientError error) {
         targetLoop.execute(() -> target.sendError(error));
     }

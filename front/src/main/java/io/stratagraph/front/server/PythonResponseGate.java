@@ -21,17 +21,19 @@ final class PythonResponseGate {
     /** A single message that is ready sooner is sent without a ping, because a shorter read timeout is unusable. */
     private static final long MIN_READ_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    /** How long a draining connection stays open for a pong. */
-    private static final long PONG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** For this long after a pause of the lane, a request may have waited in its socket. */
+    private static final long PAUSE_RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final ClientConnection connection;
     private final EventLoop loop;
     private final BufferAccount memory;
+    private final PauseDetector pauses;
 
     /** Identifies the current request, and is the payload of its ping. */
     private long requestNumber;
 
     private long requestStartNanos;
+    private long pingNanos;
     private boolean hasSentPartial;
     private boolean isResponseComplete = true;
 
@@ -44,6 +46,7 @@ final class PythonResponseGate {
     PythonResponseGate(ClientConnection connection) {
         this.connection = connection;
         this.loop = connection.getLane().loop();
+        this.pauses = connection.getLane().dispatcher().getPauseDetector();
         this.memory = new BufferAccount(
                 connection.getLane().memory(),
                 () -> connection.abort(
@@ -69,6 +72,7 @@ final class PythonResponseGate {
             connection.write(frame);
         } else if (hasSentPartial
                 || hasUnreadMessages
+                || pauses.hasPausedSince(requestStartNanos - PAUSE_RECOVERY_NANOS)
                 || loop.getNanos() - requestStartNanos >= MIN_READ_TIMEOUT_NANOS) {
             holdFrame(frame);
         } else {
@@ -79,7 +83,13 @@ final class PythonResponseGate {
 
     void handlePong(ByteBuf payload) {
         WebSocketFrame frame = heldFrame;
-        if (frame != null && payload.equals(Unpooled.copyLong(requestNumber))) {
+        if (frame == null || !payload.equals(Unpooled.copyLong(requestNumber))) {
+            return;
+        }
+        if (pauses.hasPausedSince(pingNanos)) {
+            // The driver may have stopped reading since it sent the pong.
+            sendPing();
+        } else {
             connection.write(frame.retain());
             discardHeldFrame();
             isResponseComplete = true;
@@ -96,16 +106,15 @@ final class PythonResponseGate {
         }
     }
 
+    private void sendPing() {
+        pingNanos = loop.getNanos();
+        connection.write(new PingWebSocketFrame(Unpooled.copyLong(requestNumber)));
+    }
+
     private void holdFrame(WebSocketFrame frame) {
         heldFrame = frame;
-        Cancellable use = connection.keepOpen();
-        Cancellable timer = loop.schedule(PONG_TIMEOUT_NANOS, () -> releaseConnection.cancel());
-        releaseConnection = () -> {
-            releaseConnection = () -> {};
-            timer.cancel();
-            use.cancel();
-        };
-        connection.write(new PingWebSocketFrame(Unpooled.copyLong(requestNumber)));
+        releaseConnection = connection.keepOpen();
+        sendPing();
         memory.setByteCount(frame.content().capacity());
     }
 }

@@ -56,6 +56,7 @@ public final class RequestDispatcher {
     private final QueryExecutor executor;
     private final SessionTable sessions;
     private final RequestTable requests;
+    private final PauseDetector pauseDetector;
     private final StarvationDetector starvation;
     private final PlanCache plans = new PlanCache();
     private final AdmissionControl admission = new AdmissionControl();
@@ -75,6 +76,7 @@ public final class RequestDispatcher {
         this.executor = new QueryExecutor(transactions, metrics, heavyQueries);
         this.sessions = new SessionTable(transactions, executor, memory, runtime::getEpochMillis);
         this.starvation = new StarvationDetector(loop.getNanos(), runtime.getLoop()::getCpuNanos);
+        this.pauseDetector = new PauseDetector(loop);
         this.requests = new RequestTable(loop, memory, this::recordDelay);
     }
 
@@ -172,6 +174,10 @@ public final class RequestDispatcher {
         metrics.recordOverload();
         metrics.recordError(OVERLOADED.code());
         return summary.id();
+    }
+
+    PauseDetector getPauseDetector() {
+        return pauseDetector;
     }
 
     /** Fails the requests in progress, except for those whose commit may have begun. */

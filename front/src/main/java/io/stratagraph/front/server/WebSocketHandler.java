@@ -194,8 +194,10 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
         FrameResponder responder = new FrameResponder(format, request.id(), bytecode, text);
         responder.sendsUnreadableError =
                 driver.language() == DriverProfile.Language.PYTHON && request.isOperation(GraphOp.TX_COMMIT);
-        if (request.arguments().get(Tokens.ARGS_SESSION) == null) {
-            // A session has a connection of its own, on which CommitFailureGuard relies on unread responses.
+        if (request.arguments().get(Tokens.ARGS_SESSION) == null
+                || request.operation().equals(Tokens.OPS_EVAL)) {
+            // The bytecode of g.tx() has a connection of its own, on which CommitFailureGuard relies on unread
+            // responses.
             responder.useResponseGate();
         }
         Login login = Objects.requireNonNull(gate.getLogin());

@@ -6,10 +6,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.verification.cluster.TestCluster;
+import io.stratagraph.verification.faults.cluster.Commands;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.WebSocket;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
@@ -21,12 +23,16 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The Python driver takes the first final message that it reads for the end of its request, whatever the message's id. */
 @Tag("cluster")
 class AbandonedResponseTest {
     private static final ObjectMapper MAPPER = new ObjectMapper();
     private static final String THREE_MESSAGES = "g.with('batchSize', 1).inject(1, 2, 3)";
+    private static final String ENDLESS_READ =
+            "g.with('evaluationTimeout', %d).inject(1).repeat(identity()).until(is(2))";
 
     private static TestCluster cluster;
 
@@ -60,12 +66,21 @@ class AbandonedResponseTest {
     }
 
     @Test
-    void endsNoRequestWithAResponseThatWasReadyAfterTheReadTimeout() throws Exception {
-        String endlessRead = "g.with('evaluationTimeout', %d).inject(1).repeat(identity()).until(is(2))";
+    void endsNoRequestWithTheResponseToOneThatWaitedForAPausedServer() throws Exception {
         try (SequentialClient client = new SequentialClient();
                 SequentialClient observer = new SequentialClient()) {
-            client.sendScript(endlessRead.formatted(200));
-            observer.sendScript(endlessRead.formatted(1_000));
+            for (int count = 0; count < 200; count++) {
+                client.sendScript("g.inject(5)");
+                client.readFinalMessageId();
+            }
+            sendSignal("STOP");
+            try {
+                client.sendScript("g.inject(5)");
+                Thread.sleep(1_000);
+            } finally {
+                sendSignal("CONT");
+            }
+            observer.sendScript(ENDLESS_READ.formatted(500));
             observer.readFinalMessageId();
 
             String requestId = client.sendScript("g.inject(5)");
@@ -73,9 +88,36 @@ class AbandonedResponseTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void endsNoRequestWithAResponseThatWasReadyAfterTheReadTimeout(boolean usesSession) throws Exception {
+        try (SequentialClient client = new SequentialClient();
+                SequentialClient observer = new SequentialClient()) {
+            if (usesSession) {
+                client.arguments.put("session", UUID.randomUUID().toString());
+            }
+            client.sendScript(ENDLESS_READ.formatted(200));
+            observer.sendScript(ENDLESS_READ.formatted(1_000));
+            observer.readFinalMessageId();
+
+            String requestId = client.sendScript("g.inject(5)");
+            assertThat(client.readFinalMessageId()).isEqualTo(requestId);
+        }
+    }
+
+    private static void sendSignal(String signal) throws IOException, InterruptedException {
+        Commands.runTool(
+                "sh",
+                "-c",
+                "kill -s %s %d"
+                        .formatted(
+                                signal, cluster.getCluster().getNode("front1").pid()));
+    }
+
     /** Like the Python driver, responds to pings only while it reads a message. */
     private static final class SequentialClient implements WebSocket.Listener, AutoCloseable {
         private final BlockingQueue<String> messages = new LinkedBlockingQueue<>();
+        private final Map<String, String> arguments = new HashMap<>();
         private final StringBuilder partialMessage = new StringBuilder();
         private final WebSocket socket = WebSocketProbe.CLIENT
                 .newWebSocketBuilder()
@@ -85,9 +127,9 @@ class AbandonedResponseTest {
 
         String sendScript(String script) throws IOException {
             String requestId = UUID.randomUUID().toString();
+            arguments.put("gremlin", script);
             socket.sendText(
-                            MAPPER.writeValueAsString(
-                                    Map.of("requestId", requestId, "op", "eval", "args", Map.of("gremlin", script))),
+                            MAPPER.writeValueAsString(Map.of("requestId", requestId, "op", "eval", "args", arguments)),
                             true)
                     .join();
             return requestId;

@@ -140,6 +140,9 @@ class ConcurrentUpsertTest {
             not(outE('paid').has('time', gte(0)).inV().has('name', 'nameVALUE')).addE('paid').to(V('b').has('name', 'nameVALUE')).property('time', 2) | false
             V('b').as('to').select('from').not(outE('paid').has('time', gte(0)).inV().where(eq('to'))).addE('paid').to('to').property('time', 2) | false
             outE('paid').has('time', gte(0)).has('reference', containing('r')).fold().coalesce(unfold(), V('payerVALUE').ADD) | false
+            not(outE('paid').order().by('time', desc).limit(10).has('number', eq(7).or(eq(8)))).addE('paid').to(V('b')).property([time: 2, number: 7L]) | false
+            not(outE('paid').order().by('time', desc).limit(10).has('open', true)).ADD.property('open', true) | false
+            V('b').not(V('payerVALUE').outE('paid').has('time', gte(0)).inV().hasId('b', 'z')).addE('paid').from('from').property('time', 2) | false
             not(outE('paid').order().by('time', desc).limit(10).has('reference', 'fraud')).ADD | true
             not(outE('paid').has('time', gte(0)).inV().has('flagged', true)).ADD.property('checked', true) | true
             """)

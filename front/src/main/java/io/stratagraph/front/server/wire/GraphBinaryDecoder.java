@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.stratagraph.front.query.AllowedClasses;
 import io.stratagraph.front.query.Predicates;
 import io.stratagraph.front.query.QueryLimits;
+import io.stratagraph.front.query.SourceInstructions;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.StringCache;
@@ -260,7 +261,7 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
             bytecode.getStepInstructions().add(Instructions.create(readString(), readArguments()));
         }
         for (int remaining = readInstructionCount(); remaining > 0; remaining--) {
-            bytecode.addSource(readString(), readArguments());
+            SourceInstructions.appendSource(bytecode, readString(), readArguments());
         }
         return bytecode;
     }

@@ -2,6 +2,7 @@ package io.stratagraph.front.server.wire;
 
 import io.stratagraph.front.query.AllowedClasses;
 import io.stratagraph.front.query.Predicates;
+import io.stratagraph.front.query.SourceInstructions;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.value.Dates;
 import java.math.BigInteger;
@@ -219,7 +220,7 @@ final class GraphSonValues {
                 Object[] arguments = items.subList(1, items.size()).toArray();
                 switch (toText(name)) {
                     case "step" -> bytecode.getStepInstructions().add(Instructions.create(operator, arguments));
-                    case "source" -> bytecode.addSource(operator, arguments);
+                    case "source" -> SourceInstructions.appendSource(bytecode, operator, arguments);
                     default -> throw new IllegalArgumentException("expected the members source and step, not " + name);
                 }
             }

@@ -10,6 +10,7 @@ import org.apache.commons.configuration2.BaseConfiguration;
 import org.apache.tinkerpop.gremlin.process.traversal.AnonymousTraversalSource;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.Merge;
+import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
@@ -76,7 +77,7 @@ class DriverArgumentCheckTest {
                         "g.V().has('name', without(value)).mergeV()", EMPTY_MAP,
                         "g.addV().property('tags', value)", EMPTY_MAP,
                         "g.mergeV([:]).option(Merge.onMatch, value)", ROW,
-                        "g.inject(value).unfold().as('row').addV().property('tags', select('row').select('tags'))",
+                        "g.inject(value).unfold().as('row').addV().property(T.id, 1).property('tags', select('row').select('tags'))",
                                 List.of(ROW))
                 .forEach((script, value) -> assertThatThrownBy(
                                 () -> checkRequest(JAVASCRIPT, script, Map.of("value", value)), "%s", script)
@@ -87,8 +88,12 @@ class DriverArgumentCheckTest {
     void refusesASetOrALongOfJavaScriptInAnInputOfBytecode() {
         for (Traversal<?, ?> traversal : List.<Traversal<?, ?>>of(
                 g.inject(EMPTY_MAP).unfold(),
-                g.inject(List.of(ROW)).unfold().addV(),
-                g.withSideEffect("keep", EMPTY_MAP).V(),
+                g.inject(List.of(ROW))
+                        .unfold()
+                        .as("row")
+                        .addV()
+                        .property("tags", __.select("row").select("tags")),
+                g.withSideEffect("keep", EMPTY_MAP).V().where(P.without("keep")),
                 g.withSideEffect("amount", Map.of("value", "5")).V(),
                 g.withSack(Map.of("value", "5")).V())) {
             assertThatThrownBy(() -> checkTraversal(traversal), "%s", traversal)
@@ -107,6 +112,16 @@ class DriverArgumentCheckTest {
                             Map.of("rows", List.of(ROW)));
                     checkTraversal(
                             g.inject(List.of(ROW)).unfold().mergeV(EMPTY_MAP).option(Merge.onMatch, __.select("tags")));
+                    checkRequest(
+                            JAVASCRIPT,
+                            "g.withSack(value).addV().property('a', [:]).constant(value)",
+                            Map.of("value", EMPTY_MAP, "unused", EMPTY_MAP));
+                    checkTraversal(
+                            g.inject(List.of(ROW)).unfold().select("tags").unfold());
+                    checkTraversal(g.withSideEffect("counts", EMPTY_MAP)
+                            .V()
+                            .groupCount("counts")
+                            .cap("counts"));
                     checkTraversal(g.withSack(EMPTY_MAP).V().constant(EMPTY_MAP));
                 })
                 .doesNotThrowAnyException();
