@@ -336,3 +336,53 @@ fallback, and the "fast path" is what the executor replaced.
 | [verify-during-index-drop](bug-verify-during-index-drop.md) | `index verify` reported a difference for an index that was dropped meanwhile |
 | [unreproduced-memory-and-clock-risks](unreproduced-memory-and-clock-risks.md) | Risks of memory and clocks that were not reproduced |
 | [weakened-checks](weakened-checks.md) | Review of changed and loosened tests |
+| [all-nodes-damaged](bug-all-nodes-damaged.md) | No remedy when every node had a damaged replica |
+| [appends-block-link-of-empty-node](bug-appends-block-link-of-empty-node.md) | Appends blocked the link of a node that had returned empty |
+| [begin-after-silent-reconnect](bug-begin-after-silent-reconnect.md) | A repeated `begin()` after a silent reconnect committed a part of a transaction |
+| [ci-1-shape-graph-at-memory-limit](bug-ci-1-shape-graph-at-memory-limit.md) | The shape graph's load was at the limit of a request's memory |
+| [comparison-skips-replica-that-catches-up](bug-comparison-skips-replica-that-catches-up.md) | The comparison of replicas skipped one that was catching up |
+| [copied-directory-controls-original](bug-copied-directory-controls-original.md) | Commands on a copy of a running local cluster's directory acted on the original |
+| [drivers-10-values-end-go-and-node-processes](bug-drivers-10-values-end-go-and-node-processes.md) | Some results ended a Go or Node.js process |
+| [drivers-11-go-hides-errors](bug-drivers-11-go-hides-errors.md) | The Go driver hides a missing login, and every error of `HasNext()` |
+| [drivers-12-python-drops-days](bug-drivers-12-python-drops-days.md) | The Python driver drops the days of a `timedelta` |
+| [drivers-13-second-options-strategy](bug-drivers-13-second-options-strategy.md) | A second `OptionsStrategy` discarded the idempotency key |
+| [drivers-9-python-reads-previous-response](bug-drivers-9-python-reads-previous-response.md) | Python's searches returned nothing after one timeout or undecodable result |
+| [empty-export-file-is-skipped](bug-empty-export-file-is-skipped.md) | `load` skipped a file of an export that was truncated to 0 bytes |
+| [failed-widening-beside-plain-index](bug-failed-widening-beside-plain-index.md) | A failed widening lost uniqueness if the file kept a plain index on the old label |
+| [front-exits-on-unusable-directory](bug-front-exits-on-unusable-directory.md) | A front server exited if it could not use its data directory |
+| [front-stranded-after-disks-return](bug-front-stranded-after-disks-return.md) | A front server never became ready after the disks returned to copies from before a decommission |
+| [fuzz-5-exponential-loop-before-write](bug-fuzz-5-exponential-loop-before-write.md) | On the fallback, a loop before a write took exponential time |
+| [fuzz-6-order-of-options-and-duplicates](bug-fuzz-6-order-of-options-and-duplicates.md) | The two paths ordered options and equal traversers differently |
+| [fuzz-7-label-history-and-null-items](bug-fuzz-7-label-history-and-null-items.md) | On the fallback, `select(all)` lost visits, and two steps failed for valid input |
+| [index-node-ready-without-progress](bug-index-node-ready-without-progress.md) | An index node that served no search stayed `ready` |
+| [known-B8-request-at-authentication-timeout](bug-known-B8-request-at-authentication-timeout.md) | A request can meet the authentication timeout of its pooled connection |
+| [known-C13-failed-commit-in-python](bug-known-C13-failed-commit-in-python.md) | A failed commit raises `KeyError` in Python, and leaks until the connection closes |
+| [known-C4-B6-C6-failures-under-starvation](bug-known-C4-B6-C6-failures-under-starvation.md) | Failures on starved processors that stay unexplained |
+| [large-row-exhausts-front-heap](bug-large-row-exhausts-front-heap.md) | A large row exhausted a front server's heap, or could not be removed |
+| [merged-sacks-doubled](bug-merged-sacks-doubled.md) | Sacks with a merge operator were doubled, or not merged |
+| [old-command-misses-damaged-replica](bug-old-command-misses-damaged-replica.md) | `graph verify` of 0.2.0 printed "No differences." for a damaged replica |
+| [operator-2-expiry-lease-of-isolated-front-server](bug-operator-2-expiry-lease-of-isolated-front-server.md) | A front server that could not expire anything kept its leases |
+| [operator-3-repair-erases-isolated-replica](bug-operator-3-repair-erases-isolated-replica.md) | `index repair` erased a replica that could not rebuild, and then hung |
+| [overload-replication-starves-commits](bug-overload-replication-starves-commits.md) | A loop that replication and timestamps saturated committed almost nothing |
+| [recheck-cluster-5-front-follows-decommissioned-nodes](bug-recheck-cluster-5-front-follows-decommissioned-nodes.md) | A restarted front server followed decommissioned nodes (fixed in part) |
+| [repair-keeps-foreign-replica](bug-repair-keeps-foreign-replica.md) | `graph repair --accept-data-loss` replaced two intact replicas with a foreign one |
+| [restarted-replica-wins-election](bug-restarted-replica-wins-election.md) | A restarted replica contested the election of the one that had kept running |
+| [restore-1-edges-without-vertex](bug-restore-1-edges-without-vertex.md) | A backup of a damaged graph could never be restored |
+| [restore-2-client-writes-unnoticed](bug-restore-2-client-writes-unnoticed.md) | An uninterrupted restore reported success although a client had dropped and added vertices |
+| [reverted-schema-change-admits-duplicates](bug-reverted-schema-change-admits-duplicates.md) | Reverting an interrupted schema change admitted duplicates |
+| [rounded-id-exemptions](bug-rounded-id-exemptions.md) | The exemptions from the check for rounded ids were wrong in three ways |
+| [search-history-reported-as-match](bug-search-history-reported-as-match.md) | A long transaction was told that another had added a result to its search |
+| [second-slow-node-keeps-leaderships](bug-second-slow-node-keeps-leaderships.md) | A second slow node kept its leaderships |
+| [silent-leader-reported-as-missing-map](bug-silent-leader-reported-as-missing-map.md) | `node decommission` reported a missing cluster map during a brief fault |
+| [slow-frames-hide-stalled-leader](bug-slow-frames-hide-stalled-leader.md) | Slow frames of other groups hid a stalled leader |
+| [snapshot-edge-upsert-after-window](bug-snapshot-edge-upsert-after-window.md) | A snapshot upsert of an edge is duplicated if storage does not test its equality |
+| [stalled-restore-writes-into-live-cluster](bug-stalled-restore-writes-into-live-cluster.md) | A stalled restore wrote into a cluster that was in use by then |
+| [status-advises-decommissioned-voters](bug-status-advises-decommissioned-voters.md) | `cluster status` advised listing decommissioned nodes in `--metadata` |
+| [status-shows-no-index-replicas](bug-status-shows-no-index-replicas.md) | `cluster status` showed no replicas for index nodes |
+| [title-line-read-as-header](bug-title-line-read-as-header.md) | A title line with the name of the id column became the header |
+| [transient-failure-marks-replica-damaged](bug-transient-failure-marks-replica-damaged.md) | One failed read marked a replica as damaged |
+| [unpaired-surrogate-in-schema](bug-unpaired-surrogate-in-schema.md) | An unpaired surrogate in a schema file created an index on `?` |
+| [upgrader-removes-needed-unique-index](bug-upgrader-removes-needed-unique-index.md) | The index upgrade ended a uniqueness that a schema change still needed |
+| [verify-skips-replicas-during-schema-change](bug-verify-skips-replicas-during-schema-change.md) | `graph verify` skipped healthy replicas during `schema apply` |
+| [widened-search-misses-update](bug-widened-search-misses-update.md) | A write with searches by more than 64 keys missed a phantom |
+| [fuzzer-differences](fuzzer-differences.md) | What the query fuzzers still report |

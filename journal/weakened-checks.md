@@ -49,10 +49,28 @@ Three checks that were added after 0.2.0 were changed again. All were only read.
 | 0d20c00f | `HeavyQuerySchedulerTest`, pacing | **Still weakened,** by design: moderate queries on a mixed lane are not paced | Ran the current test |
 | 8c959e30 | `ReadGenerator`, `FlowGenerator` | Replaced by `OperandGenerator.followSimplePaths`: two labels and no loop bound, though among 10 vertices | Read |
 | 7f84446a | `ReadRoutingTest` | Restored: 3 s for 60 ms. The case of 420 ms always had 5 s | Ran |
-| eab7cffa | `CongestedPartitionTest` | **Still weakened, and it hides a collapse.** With the old workload, 61 of 3,000 commits succeed where 1,000 must; 1,519 are refused as overloaded, 889 as unavailable, and 531 end unknown. Recoveries still start 12 s after the load ends. The cause was not investigated | Ran the old test |
+| eab7cffa | `CongestedPartitionTest` | Restored. The old workload had hidden a collapse, in which 61 of 3,000 commits succeeded where 1,000 must. After its fix, about 1,100 do | Ran |
 | 4ccbd1ac | `SupernodeTest` | Tightened from 320 to a literal 288 store accesses, the measured maximum. **Still above the old 148,** by design: a cold read caches 256 entries instead of 128, and halving that is speed work | Ran both bounds |
 | 02278513 | `CanonicalForm` | Restored: `matchesTinkerGraphInExactRepresentations` runs all random queries with exact offsets, zeros and scales. It stores no negative zero, which TinkerGraph tells from zero; `returnsValuesInTheirWrittenRepresentation` does | Ran |
 | 02278513, e88d60b1 | `g_V_shortestpath`, `ScriptGrammarTest` | No weakening: intended deviations. TinkerGraph also returns 30 paths without `PathRetractionStrategy` | Read |
 | 85673b90 | `GherkinTest` | No weakening: the lower count is for the added GraphSON run, and GraphBinary excludes no further tag | Read |
 | 160200e1 | `ExamplesTest` | Restored: 1,500 payments | Ran |
 | a45d1392, 54f67b36, 3bc258ed | `RandomFaultsTest`, `LossyAccounts`, `DataLossConsentTest` | Restored before 0.2.0 by 53eef0c5, 6d308eae and 97100632, according to an earlier review | Not checked again |
+
+## Later changes
+
+Three other independent models read these. None wrote the change that it judged, and none ran the test for its verdict.
+
+| Test | Verdict |
+| --- | --- |
+| `SearchIsolationTest` | As strict. Two assertions of the removed lock priority changed, and `WriterStarvationTest` covers their purpose |
+| `KnownQueryIssuesTest`, `SnapshotEdgeCheckTest` | As strict. Each fixed case has a passing successor. The rounding case no longer checks the exit status |
+| `RoundTripTest` | As strict. Its graph is loaded in batches |
+| `MajorityLossTest` | As strict with `--rebuild-delay=300`. **Slightly weaker** in that it waits for the front server to store a decommission |
+| `OperatorClient` | Stricter. It still consents again for any inactive sole voter, without checking for a reboot |
+| `MembershipFaults`, `LoadAndRestoreTargetTest`, `DifferentialTest`, `query-results.txt` | Stricter |
+| `AdminProxy` | As strict |
+| `SupernodeTest` | Stricter, at 288 accesses, but still above the original 148 |
+
+Not reviewed: `admitsTheLargestElementOfARestore` has a pool of 1 GiB, `KnownStorageIssuesTest` has `--rebuild-delay=300`, and
+`DriverArgumentCheckTest` refuses an empty map only where it is used.

@@ -1,0 +1,53 @@
+package io.stratagraph.verification.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.cli.cluster.ClusterLayout;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Each test asserts the right output of a command for one of the README's known issues, and fails the build once it passes. */
+@Tag("cluster")
+class KnownCommandIssuesTest {
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws Exception {
+        cluster = TestCluster.start(directory, ClusterLayout.createSmall(1, 1, 1, 1, TestCluster.findFreeBasePort()));
+        cluster.runSuccessfully("query", """
+                g.addV().property(id, 'a').as('a').addV().as('b').addV().as('c').addV().as('d').
+                addE('to').from('a').to('b').addE('to').from('a').to('c').
+                addE('to').from('b').to('d').addE('to').from('c').to('d')""");
+    }
+
+    @AfterAll
+    static void stopCluster() throws Exception {
+        cluster.close();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void takesNoTitleAboveIdsOfWordsForTheHeader(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("people.csv"), "Sorted by,id,up\nid,address1,city\nann,Via Roma,Rome\n");
+
+        cluster.runCommand("load", "--id-column=id", file.toString());
+
+        assertThat(cluster.connect(0).V("Via Roma").toList()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void mergesSacksOnceAcrossTheAdditionOfAVertex() {
+        String script = "g.withSack(1, sum).V('a').out().out().barrier().addV().V('a').barrier().sack()";
+
+        assertThat(cluster.runCommand("query", script).output().lines()).containsExactly("2", "2");
+    }
+}
