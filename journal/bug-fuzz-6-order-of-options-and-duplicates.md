@@ -6,5 +6,5 @@
 - **Cause:** TinkerPop runs the options `none` and `unproductive` first, in identity-hash order. Its buffers merge equal traversers.
 - **Fix:** Both paths run `none`, `unproductive` and then the other options. `inject()`, and a sort or branch whose input is a sequence, get a buffer
   that does not merge.
-- **Cost:** Such a sort or branch holds each input on the fallback, instead of each distinct one.
+- **Cost:** Such a sort or branch holds each input on the fallback, instead of each distinct one, if a later step uses the order.
 - **Test:** `QuerySemanticsTest`, cases "With a barrier in an option" and "Equal traversers of a sequence".

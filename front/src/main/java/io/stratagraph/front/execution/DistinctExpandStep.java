@@ -19,8 +19,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs {@link ExpandDistinct}. The first row with a {@link RowKey} reads its list, and each later one tests only the items
  * that have not passed yet. With a threshold condition and k rows in random order, an item is tested about ln k times.
+ *
+ * <p>Where {@link PairCondition} cannot rule out an error, passed items are tested again. That takes time for each pair, so it
+ * stops after {@link #MAX_RETEST_COUNT} tests in a query.
  */
 final class DistinctExpandStep implements WindowOperator.Step {
+    static final long MAX_RETEST_COUNT = 100_000;
+
     /** Forgetting the remainders only repeats results. */
     private static final long MAX_RETAINED_BYTES = 16 << 20;
 
@@ -38,12 +43,15 @@ final class DistinctExpandStep implements WindowOperator.Step {
     private static final class Remainder {
         List<Object> items = List.of();
 
-        /** One {@linkplain PairCondition#isSafeItem safe} item that has passed. Later rows test it in place of all such items. */
+        /** One item that has passed and {@linkplain Expansion#needsRetests needs no retests}. Later rows test it in place of all such items. */
         @Nullable
         Object passedItem;
 
         /** False until the whole list has been tested, and afterwards if an item did not fit into the memory limit. */
         boolean isComplete;
+
+        /** The size of the whole list, once {@code isComplete}. */
+        long listSize;
     }
 
     private final Scope scope;
@@ -215,7 +223,8 @@ final class DistinctExpandStep implements WindowOperator.Step {
                 finishRow();
             } else if (readingRows.get(row)) {
                 return advanceList(demand, remainder, output);
-            } else if (remainder.isComplete && testedCount == 0 && !isSafeRow(remainder)) {
+            } else if (remainder.isComplete && testedCount == 0 && needsWholeList(remainder)) {
+                scope.context.recordRetests(remainder.listSize + window.size());
                 // An incomplete remainder makes the row test its whole list.
                 rowRemainders[row] = new Remainder();
             } else if (remainder.isComplete) {
@@ -226,18 +235,24 @@ final class DistinctExpandStep implements WindowOperator.Step {
             return true;
         }
 
-        private boolean isSafeRow(Remainder remainder) {
+        private boolean needsWholeList(Remainder remainder) {
             Object item = remainder.passedItem;
-            return item == null
-                    || testSafety(
+            return item != null
+                    && scope.context.mayRetest()
+                    && !testSafety(
                             item,
                             extendPath(item),
                             (condition, path) -> condition.isSafeRow(item, path, window.getSack(row)));
         }
 
-        private boolean isSafeItem(Object item) {
-            return testSafety(
-                    item, extendPath(item), (condition, path) -> condition.isSafeItem(item, path, window.getSack(row)));
+        /** Retained items that have passed must leave memory for the others, or every row would read its list. */
+        private boolean needsRetests(Object item) {
+            return scope.context.mayRetest()
+                    && retainedBytes < MAX_RETAINED_BYTES / 4
+                    && !testSafety(
+                            item,
+                            extendPath(item),
+                            (condition, path) -> condition.isSafeItem(item, path, window.getSack(row)));
         }
 
         /** Makes each further row without a complete remainder read its own list, in one batch. */
@@ -266,12 +281,13 @@ final class DistinctExpandStep implements WindowOperator.Step {
                 if (items.getInvocation(itemIndex) != row) {
                     continue;
                 }
+                remainder.listSize += remainder.isComplete ? 0 : 1;
                 if (emitItem(item, output) != Verdict.PASSES) {
                     retainItem(remainder, item, false);
-                } else if (isSafeItem(item)) {
-                    remainder.passedItem = item;
-                } else {
+                } else if (needsRetests(item)) {
                     retainItem(remainder, item, true);
+                } else {
+                    remainder.passedItem = item;
                 }
             }
             if (itemIndex < items.size() ? items.getInvocation(itemIndex) > row : lists == null) {
@@ -295,16 +311,18 @@ final class DistinctExpandStep implements WindowOperator.Step {
             int end = Math.min(remaining.size(), testedCount + TraverserBatch.MAX_SIZE - output.size());
             for (; testedCount < end; testedCount++) {
                 Object item = remaining.get(testedCount);
-                if (item instanceof UnsafeItem unsafe) {
-                    retestItem(unsafe.item(), output);
+                if (item instanceof UnsafeItem(Object unsafeItem) && !scope.context.mayRetest()) {
+                    releaseItem(remainder, unsafeItem);
+                } else if (item instanceof UnsafeItem(Object unsafeItem)) {
+                    scope.context.recordRetests(1);
+                    retestItem(unsafeItem, output);
                     remaining.set(keptCount++, item);
                 } else if (emitItem(item, output) != Verdict.PASSES) {
                     remaining.set(keptCount++, item);
-                } else if (isSafeItem(item)) {
-                    changeMemory(-Values.estimateBytes(item));
-                    remainder.passedItem = item;
-                } else {
+                } else if (needsRetests(item)) {
                     remaining.set(keptCount++, new UnsafeItem(item));
+                } else {
+                    releaseItem(remainder, item);
                 }
             }
             if (testedCount == remaining.size()) {
@@ -316,6 +334,11 @@ final class DistinctExpandStep implements WindowOperator.Step {
                 }
                 finishRow();
             }
+        }
+
+        private void releaseItem(Remainder remainder, Object passedItem) {
+            changeMemory(-Values.estimateBytes(passedItem));
+            remainder.passedItem = passedItem;
         }
 
         /** Emits {@code item}, which has passed before, only if the steps after this one may fail for it. */

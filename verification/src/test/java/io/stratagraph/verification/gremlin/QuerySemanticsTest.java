@@ -12,6 +12,7 @@ import java.util.UUID;
 import org.apache.tinkerpop.gremlin.driver.Client;
 import org.apache.tinkerpop.gremlin.driver.Cluster;
 import org.apache.tinkerpop.gremlin.driver.Result;
+import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalMetrics;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -220,6 +221,31 @@ class QuerySemanticsTest {
         for (String source : SOURCES) {
             assertThat(runScript(client, source + steps)).as(source).isEqualTo("[3]");
         }
+    }
+
+    /** Each hop multiplies the paths by 12, and they end at the 7 vertices of a complete graph. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            as('a').both().both().both().both().both().groupCount().by(select(all,'a').count(local))              | [{1=248832}]
+            is(neq(0)).as('a').both().both().both().both().both().groupCount().by(select(mixed,'a').id())         | [{hub=248832}]
+            as('a').both().both().both().both().both().as('a').groupCount().by(select(all,'a').count(local))      | [{2=248832}]
+            union(out(),in()).order().by(id).union(out(),in()).order().by(id).union(out(),in()).order().by(id).union(out(),in()).count() | [20736]
+            order().by(id).repeat(union(out(),in()).order().by(id)).times(5).count()                              | [248832]
+            union(both(),identity()).union(both(),identity()).union(both().limit(100000)).label().tail(1) | [vertex]
+            order().by(id).both().union(both(),identity()).union(both().count(),both().both().count())            | [1872, 22464]
+            """)
+    void mergesTraversersOnTheFallback(String steps, String expected) {
+        runScript(client, """
+                g.V().drop().iterate();
+                g.inject('hub',1,2,3,4,5,6).as('n').addV().property(id,select('n')).iterate();
+                g.V().as('source').V().where(neq('source')).addE('e').from('source')""");
+        String script = SOURCES.get(1) + ".V('hub')." + steps;
+
+        assertThat(runScript(client, script)).isEqualTo(expected);
+        TraversalMetrics profile =
+                (TraversalMetrics) client.submit(script + ".profile()").one().getObject();
+        assertThat((Long) profile.getMetrics("storage").getAnnotation("workUnits"))
+                .isLessThan(1_000);
     }
 
     /** The loop has 3^36 paths. Only the three that end at a4 in the first iteration reach the write. */

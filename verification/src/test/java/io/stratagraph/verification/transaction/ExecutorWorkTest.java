@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Counts the reads of the executor on a graph in which vertices 0 and 1 each pay all others, over many pages. */
 @Tag("slow")
@@ -128,6 +129,48 @@ class ExecutorWorkTest {
 
         assertThat(outcome.results()).containsExactly(2_000L);
         assertThat(chain.request.getWorkUnits()).isLessThan(200_000);
+    }
+
+    /** The hub has 9 million pairs of edges. Its incoming edges have the earlier times, and no edge has the key "missing". */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "not(where(lt('p')).by('missing'))",
+                "or(where(gt('p')).by('time'), where(gt('p')).by('missing'))",
+                "or(where(gt('p')).by('time'), select('p').math('1 / (_ - _)').by('time'))",
+                "as('q').filter(select('p', 'q').by('time').math('q - p').is(gt(0)))",
+                "filter(project('a', 'b').by('time').by(select('p').values('time')).math('a - b').is(gt(0)))",
+                "filter(project('a', 'b').by('time').by(select('p').values('time')).where('a', gt('b')))",
+                "as('q').filter(math('(q - p) / (q + p)').by('time').is(gt(0)))",
+                "as('q').filter(math('q - p').by('time').math('abs(_)').is(gt(0)))"
+            })
+    void boundsTheSearchForErrorsBeforeDedup(String condition) {
+        ScriptRunner hub = new ScriptRunner(3);
+        hub.commitWrites(transaction -> LongStream.range(0, 6_000)
+                .forEach(time -> transaction.addEdge(ScriptRunner.createEdge(time / 3_000, time / 3_000 + 1, time))));
+
+        Outcome outcome = hub.runScript(
+                "g.V(1).in().dedup().outE().as('p').inV().outE().%s.dedup().count()".formatted(condition));
+
+        assertThat(outcome.results()).containsExactly(3_000L);
+        assertThat(hub.request.getWorkUnits()).isLessThan(500_000);
+    }
+
+    /** The first 200 rows test 200,000 pairs. The next has the time of an outgoing edge, so the fallback divides by zero. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void failsForAnErrorOfOnePairAtALargeHub() {
+        ScriptRunner hub = new ScriptRunner(4);
+        hub.commitWrites(transaction -> {
+            LongStream.range(0, 200).forEach(time -> transaction.addEdge(ScriptRunner.createEdge(0, 1, time)));
+            LongStream.range(200, 1_200).forEach(time -> transaction.addEdge(ScriptRunner.createEdge(1, 2, time)));
+            transaction.addEdge(ScriptRunner.createEdge(3, 1, 700));
+        });
+
+        assertThatThrownBy(
+                        () -> hub.runScript(
+                                "g.V(1).in().dedup().order().by(id).outE().as('p').inV().outE().where(math('1 / (_ - p)').by('time').is(neq(0))).dedup().count()"))
+                .hasMessageContaining("by zero");
     }
 
     @Test

@@ -14,6 +14,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.map.OrderGlobalStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.UnfoldStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.InjectStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.EmptyStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.ReducingBarrierStep;
 
 /** Gives the results of sorts, branches and {@code inject()} the order that they have on the executor. It must follow every edit of the steps. */
 final class SequenceRewriter {
@@ -47,7 +48,8 @@ final class SequenceRewriter {
     private static boolean mustKeepSequence(Step<?, ?> step) {
         return followsSequence(step)
                 && !(step.getTraversal().getParent() instanceof Grouping)
-                && !Steps.requestsMerging(step);
+                && !Steps.requestsMerging(step)
+                && OrderDependence.affectsResult(step);
     }
 
     /** Returns whether a sort precedes {@code step}, or a list of values or ids without a move in between. */
@@ -59,11 +61,30 @@ final class SequenceRewriter {
             for (Step<?, ?> earlier = owner.getPreviousStep();
                     !(earlier instanceof EmptyStep);
                     earlier = earlier.getPreviousStep()) {
+                followsMove |= isMove(earlier);
                 if (StepEffects.containsStep(earlier, ComparatorHolder.class::isInstance)
                         || (!followsMove && StepEffects.containsStep(earlier, SequenceRewriter::emitsList))) {
                     return true;
                 }
-                followsMove |= earlier instanceof AdjacencyStep;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether {@code step} or one of its options emits the results of a move, whose order is undefined. */
+    private static boolean isMove(Step<?, ?> step) {
+        return step instanceof AdjacencyStep
+                || (step instanceof BranchStep<?, ?, ?> branch
+                        && branch.getGlobalChildren().stream().anyMatch(SequenceRewriter::endsInMove));
+    }
+
+    private static boolean endsInMove(Traversal.Admin<?, ?> option) {
+        for (Step<?, ?> step = option.getEndStep(); !(step instanceof EmptyStep); step = step.getPreviousStep()) {
+            if (isMove(step)) {
+                return true;
+            }
+            if (step instanceof ReducingBarrierStep || emitsList(step)) {
+                return false;
             }
         }
         return false;
