@@ -386,3 +386,6 @@ fallback, and the "fast path" is what the executor replaced.
 | [verify-skips-replicas-during-schema-change](bug-verify-skips-replicas-during-schema-change.md) | `graph verify` skipped healthy replicas during `schema apply` |
 | [widened-search-misses-update](bug-widened-search-misses-update.md) | A write with searches by more than 64 keys missed a phantom |
 | [fuzzer-differences](fuzzer-differences.md) | What the query fuzzers still report |
+| [ci-2-simple-path-hashes-list](bug-ci-2-simple-path-hashes-list.md) | `simplePath()` hashed an injected list once per path |
+| [conditions-before-dedup-quadratic](bug-conditions-before-dedup-quadratic.md) | Conditions before `dedup()` took time for each pair of edges at a hub |
+| [fallback-stopped-merging](bug-fallback-stopped-merging.md) | The fallback stopped merging traversers after `select(all)`, sorts and unions |

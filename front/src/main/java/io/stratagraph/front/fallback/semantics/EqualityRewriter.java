@@ -6,6 +6,7 @@ import io.stratagraph.front.query.CanonicalPredicate;
 import io.stratagraph.model.value.CanonicalValues;
 import io.stratagraph.model.value.EquivalenceMap;
 import io.stratagraph.model.value.GremlinValues;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -211,12 +212,26 @@ final class EqualityRewriter {
         protected boolean filter(Traverser.Admin<Object> traverser) {
             Path path = traverser.path().subPath(original.getFromLabel(), original.getToLabel());
             Set<@Nullable Object> seenValues = new HashSet<>();
-            for (Object value : path.objects()) {
+            List<Object> values = path.objects();
+            // Hashing a collection for each path takes time in its size, and it can equal only another collection.
+            boolean comparesCollections = hasSeveralCollections(values);
+            for (Object value : values) {
+                if (!comparesCollections && value instanceof Collection) {
+                    continue;
+                }
                 if (!seenValues.add(value instanceof Element ? value : CanonicalValues.canonicalizeNullable(value))) {
                     return !original.isSimple();
                 }
             }
             return original.isSimple();
+        }
+
+        private static boolean hasSeveralCollections(List<Object> values) {
+            int count = 0;
+            for (Object value : values) {
+                count += value instanceof Collection ? 1 : 0;
+            }
+            return count > 1;
         }
 
         @Override
