@@ -389,3 +389,5 @@ fallback, and the "fast path" is what the executor replaced.
 | [ci-2-simple-path-hashes-list](bug-ci-2-simple-path-hashes-list.md) | `simplePath()` hashed an injected list once per path |
 | [conditions-before-dedup-quadratic](bug-conditions-before-dedup-quadratic.md) | Conditions before `dedup()` took time for each pair of edges at a hub |
 | [fallback-stopped-merging](bug-fallback-stopped-merging.md) | The fallback stopped merging traversers after `select(all)`, sorts and unions |
+| [deposed-leader-holds-requests](bug-deposed-leader-holds-requests.md) | A cut-off leader held requests after its successor led |
+| [timestamps-serial-after-latency-rise](bug-timestamps-serial-after-latency-rise.md) | Timestamp rounds stayed serial after the links' latency had risen |

@@ -8,6 +8,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader that makes no progress is replaced, whether or not it still sends heartbeats. */
 class StalledLeaderTest {
@@ -100,6 +101,23 @@ class StalledLeaderTest {
         }
 
         assertReplacedWithin(Duration.ZERO);
+    }
+
+    /** Front servers keep sending requests to it until it steps down. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void stepsDownSoonAfterItIsCutOffFromAFollowerThatHasStalledTwice() {
+        for (int count = 0; count < 2; count++) {
+            cluster.members.get(1).node.pause();
+            simulation.runFor(Duration.ofSeconds(2));
+            cluster.members.get(1).node.resume();
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+
+        simulation.getNetwork().isolate(leader.node);
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(leader.getGroup(0).isLeader()).isFalse();
     }
 
     private void assertCommitsInItsTerm() {

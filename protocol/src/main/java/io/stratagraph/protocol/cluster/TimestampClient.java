@@ -42,6 +42,9 @@ final class TimestampClient {
     /** After a round that took this much longer than the shortest, unpaced rounds run one at a time, which relieves the leader. */
     private static final long MAX_QUEUE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    /** The shortest round is measured anew after this long, since the latency of the links may have risen. */
+    private static final long MIN_ROUND_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     /** A follower with this many late calls is left out of first attempts. Nothing else would limit its queue. */
     private static final int MAX_LATE_CALL_COUNT = 8;
 
@@ -70,8 +73,10 @@ final class TimestampClient {
     private @Nullable NodeAddress relayAddress;
     private long lastRoundNanos;
 
-    /** The duration of the shortest round with {@code leaderName}. */
+    /** The duration of the shortest recent round with {@code leaderName}, which ended at {@code minRoundEndNanos}. */
     private long minRoundNanos;
+
+    private long minRoundEndNanos;
 
     /** By replica, the open calls of rounds that were accepted without it. */
     private final Map<String, Integer> lateCallCounts = new HashMap<>();
@@ -351,7 +356,12 @@ final class TimestampClient {
                 // The previous leader has failed, and so has probably lost its other partitions too.
                 view.getRouter().avoidNode(leaderName);
             }
-            minRoundNanos = nodeName.equals(leaderName) ? Math.min(minRoundNanos, lastRoundNanos) : lastRoundNanos;
+            if (!nodeName.equals(leaderName)
+                    || lastRoundNanos <= minRoundNanos
+                    || loop.getNanos() - minRoundEndNanos > MIN_ROUND_LIFETIME_NANOS) {
+                minRoundNanos = lastRoundNanos;
+                minRoundEndNanos = loop.getNanos();
+            }
             leaderName = nodeName;
             knownVoters = listVoterNames(grant);
             latestTimestamp = Math.max(latestTimestamp, grant.timestamp());

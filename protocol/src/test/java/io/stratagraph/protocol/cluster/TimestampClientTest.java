@@ -7,6 +7,7 @@ import io.stratagraph.protocol.cluster.MetadataProtocol.Grant;
 import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampResponse;
 import io.stratagraph.protocol.cluster.MetadataProtocol.Voter;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.simulation.NetworkConditions;
 import io.stratagraph.simulation.SimulatedMessage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -100,6 +101,25 @@ class TimestampClientTest {
 
         assertThat(lastTimestamp).isGreaterThan(30);
         assertThat(heldCalls).hasSize(8);
+    }
+
+    @Test
+    void overlapsRoundsAgainAfterTheLatencyHasRisenForGood() {
+        replicas.callAndWait(() -> client.getTimestampAbove(0));
+        replicas.simulation
+                .getNetwork()
+                .setConditions(NetworkConditions.RELIABLE.withLatency(Duration.ofMillis(40), Duration.ofMillis(41)));
+        replicas.simulation.runFor(Duration.ofSeconds(31));
+        replicas.callAndWait(() -> client.getTimestampAbove(0));
+
+        List<CompletableFuture<Long>> timestamps = new ArrayList<>();
+        for (int count = 0; count < 2; count++) {
+            timestamps.add(Futures.callOnLoop(replicas.runtime.getLoop(), () -> client.getTimestampAbove(0)));
+            replicas.simulation.runFor(Duration.ofMillis(10));
+        }
+        replicas.simulation.runFor(Duration.ofMillis(100));
+
+        assertThat(timestamps).allMatch(CompletableFuture::isDone);
     }
 
     private TimestampResponse grantTimestamp(long floor) {
