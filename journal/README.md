@@ -391,3 +391,4 @@ fallback, and the "fast path" is what the executor replaced.
 | [fallback-stopped-merging](bug-fallback-stopped-merging.md) | The fallback stopped merging traversers after `select(all)`, sorts and unions |
 | [deposed-leader-holds-requests](bug-deposed-leader-holds-requests.md) | A cut-off leader held requests after its successor led |
 | [timestamps-serial-after-latency-rise](bug-timestamps-serial-after-latency-rise.md) | Timestamp rounds stayed serial after the links' latency had risen |
+| [running-node-expels-restored-nodes](bug-running-node-expels-restored-nodes.md) | A running front server stopped storage nodes whose disks had returned to earlier copies |

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A partition whose majority is lost or empty is named to the operator, and resumes only with their consent. */
 @Tag("slow")
@@ -322,6 +323,30 @@ class DataLossConsentTest {
         memberNames.forEach(cluster::startNode);
         cluster.simulation.runUntil(view::isReady, Duration.ofSeconds(30));
         assertThat(view.getMap().decommissions()).isEqualTo(decommissions);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void runningFrontServerStopsNoNodeOnceAllVotersHaveOlderDisks() {
+        startCluster(5);
+        cluster.startFront(cluster.simulation.addNode("front2"));
+        Map<String, SimulatedNode.DiskImage> oldDisks = new HashMap<>();
+        cluster.machines.forEach((name, machine) -> oldDisks.put(name, machine.captureDisk()));
+        cluster.decommission("storage1", "storage2");
+        cluster.waitUntilSettled();
+        cluster.machines.forEach((name, machine) -> {
+            machine.crash();
+            machine.restoreDisk(oldDisks.get(name));
+        });
+        cluster.simulation
+                .getNetwork()
+                .addInterceptor(message -> message.getMethod().id() == EXPEL_NODE_METHOD_ID
+                        && !message.getSource().getName().equals("front2"));
+
+        List.copyOf(cluster.machines.keySet()).forEach(cluster::startNode);
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(cluster.machines.values()).allMatch(SimulatedNode::isRunning);
     }
 
     @Test
