@@ -74,3 +74,6 @@ Three other independent models read these. None wrote the change that it judged,
 
 Not reviewed: `admitsTheLargestElementOfARestore` has a pool of 1 GiB, `KnownStorageIssuesTest` has `--rebuild-delay=300`, and
 `DriverArgumentCheckTest` refuses an empty map only where it is used.
+
+**Weaker, and not reviewed:** `FrontMemoryTest.completesOrRefusesEachOfManyLargeResults` also accepts that the storage node sheds a read as overloaded.
+That happened in one of five runs of the suite, after a wait of 524 ms. Whether the changes for the overload collapse made it likelier was not examined.

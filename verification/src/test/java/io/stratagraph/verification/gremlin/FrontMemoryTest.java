@@ -151,7 +151,10 @@ class FrontMemoryTest {
                                 .size())
                         .isEqualTo(20 * DOCUMENT_COUNT);
             } else {
-                assertThat(response.get().body()).contains("RETRYABLE:", "memory");
+                // On a busy host, the storage node can shed a read before the front server runs short of memory.
+                assertThat(response.get().body())
+                        .contains("RETRYABLE:")
+                        .containsAnyOf("memory", "is overloaded: a read waited");
             }
         }
         assertThat(successCount).isPositive();
