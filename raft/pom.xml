@@ -26,10 +26,5 @@
       <artifactId>HdrHistogram</artifactId>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>org.junit-pioneer</groupId>
-      <artifactId>junit-pioneer</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

@@ -103,6 +103,9 @@ public interface RaftGroup {
      */
     CompletableFuture<Void> transferLeadership(@Nullable String nodeName);
 
+    /** Makes this replica step down if it leads a term below {@code leaderTerm}, in which another replica leads. */
+    void learnLeaderTerm(long leaderTerm);
+
     /** Makes this replica start no further election, not even for a transfer, because its node is about to stop. */
     void stopCampaigning();
 

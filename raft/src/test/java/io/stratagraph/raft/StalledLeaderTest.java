@@ -8,7 +8,6 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader that makes no progress is replaced, whether or not it still sends heartbeats. */
 class StalledLeaderTest {
@@ -103,21 +102,17 @@ class StalledLeaderTest {
         assertReplacedWithin(Duration.ZERO);
     }
 
-    /** Front servers keep sending requests to it until it steps down. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void stepsDownSoonAfterItIsCutOffFromAFollowerThatHasStalledTwice() {
-        for (int count = 0; count < 2; count++) {
-            cluster.members.get(1).node.pause();
-            simulation.runFor(Duration.ofSeconds(2));
-            cluster.members.get(1).node.resume();
-            simulation.runFor(Duration.ofSeconds(1));
-        }
+    void stepsDownOnlyForALeaderOfALaterTerm() {
+        RaftGroup group = leader.getGroup(0);
+        long term = group.getTerm();
 
-        simulation.getNetwork().isolate(leader.node);
-        simulation.runFor(Duration.ofSeconds(2));
+        group.learnLeaderTerm(term);
+        assertThat(group.isLeader()).isTrue();
+        group.learnLeaderTerm(term + 1);
 
-        assertThat(leader.getGroup(0).isLeader()).isFalse();
+        assertThat(group.isLeader()).isFalse();
+        assertThat(group.getTerm()).isEqualTo(term);
     }
 
     private void assertCommitsInItsTerm() {

@@ -1,6 +1,8 @@
 package io.stratagraph.protocol.cluster;
 
+import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,15 +40,19 @@ public final class PartitionRoute {
     /** The calls that wait in an outage back off for seconds, so a new one is admitted this often. */
     private static final long TRIAL_CALL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    private static final long SUCCESSOR_CHECK_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private static final class Replica {
         final ReplicaMonitor monitor;
         final SlowReplicaDetector detector = new SlowReplicaDetector();
         boolean isInOwnZone;
         long lastRedirectNanos;
+        long nextSuccessorCheckNanos;
 
         Replica(ReplicaMonitor monitor, long nowNanos) {
             this.monitor = monitor;
             this.lastRedirectNanos = nowNanos - REDIRECT_NANOS;
+            this.nextSuccessorCheckNanos = nowNanos;
         }
 
         String getName() {
@@ -200,6 +206,45 @@ public final class PartitionRoute {
         if (leaderName.equals(nodeName)) {
             int index = replicas.indexOf(getReplica(nodeName));
             leaderName = replicas.get((index + 1) % replicas.size()).getName();
+        }
+    }
+
+    /**
+     * Tells {@code target}, whose calls are overdue, the term of any other replica that leads. A leader that is cut off from its
+     * followers responds to probes, and may take them for stalled and hold its calls for seconds.
+     */
+    void checkForSuccessor(ReplicaMonitor target) {
+        Replica overdue = replicas.stream()
+                .filter(replica -> replica.monitor.equals(target))
+                .findFirst()
+                .orElse(null);
+        if (overdue == null
+                || target.isUnreachable()
+                || getNanos() - overdue.nextSuccessorCheckNanos < 0
+                || !view.getMap().featureVersion().includes(FeatureVersion.SEARCH_VALIDATION)) {
+            return;
+        }
+        overdue.nextSuccessorCheckNanos = getNanos() + SUCCESSOR_CHECK_PERIOD_NANOS;
+        NodeAddress targetAddress = target.getAddress();
+        for (Replica other : replicas) {
+            if (other.equals(overdue) || other.monitor.isUnreachable()) {
+                continue;
+            }
+            runtime.getRpc()
+                    .call(
+                            other.monitor.getAddress(),
+                            RoutingMethods.GET_LEADER_TERM,
+                            partition,
+                            ReplicaMonitor.PROBE_TIMEOUT_NANOS)
+                    .thenAccept(term -> {
+                        if (term > 0) {
+                            runtime.getRpc()
+                                    .send(
+                                            targetAddress,
+                                            RoutingMethods.REPORT_LEADER_TERM,
+                                            new RoutingMethods.LeaderTerm(partition, term));
+                        }
+                    });
         }
     }
 

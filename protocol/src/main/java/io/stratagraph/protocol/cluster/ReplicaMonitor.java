@@ -27,6 +27,9 @@ public final class ReplicaMonitor {
     /** Less than {@link PartitionRouter#FIRST_ATTEMPT_TIMEOUT_NANOS}, so that a second attempt takes another route. */
     private static final int MAX_SILENT_TICKS = 7;
 
+    /** No successor is elected sooner after the last response of a leader. */
+    private static final int OVERDUE_TICKS = 10;
+
     private final NodeRuntime runtime;
     private final ClusterView view;
     private final int partition;
@@ -36,6 +39,10 @@ public final class ReplicaMonitor {
     private int openCallCount;
 
     private long silentTickCount;
+
+    /** The ticks with open calls since the last response to a call other than a probe. */
+    private long unansweredTickCount;
+
     private long probeRoundTripNanos;
     private boolean isUnreachable;
 
@@ -92,10 +99,20 @@ public final class ReplicaMonitor {
                     "Node=%s has openCallCount=%d for partition=%d".formatted(nodeName, openCallCount, partition));
         }
         recordOutcome(error);
+        if (isResponse(error)) {
+            unansweredTickCount = 0;
+        } else if (error != null && isTimeout(error)) {
+            reportOverdueCall();
+        }
     }
 
-    /** Records a response, which may be a partial one. */
+    /** Records a partial response to a call. */
     public void recordResponse() {
+        unansweredTickCount = 0;
+        markReachable();
+    }
+
+    private void markReachable() {
         silentTickCount = 0;
         if (isUnreachable) {
             isUnreachable = false;
@@ -135,6 +152,9 @@ public final class ReplicaMonitor {
         if (silentTickCount >= MAX_SILENT_TICKS + probeRoundTripNanos / TICK_NANOS) {
             markUnreachable("it does not respond to probes");
         }
+        if (openCallCount > 0 && ++unansweredTickCount >= OVERDUE_TICKS) {
+            reportOverdueCall();
+        }
         return true;
     }
 
@@ -157,10 +177,18 @@ public final class ReplicaMonitor {
                 });
     }
 
+    private void reportOverdueCall() {
+        view.getRouter().getRoute(partition).checkForSuccessor(this);
+    }
+
+    private static boolean isResponse(@Nullable Throwable error) {
+        return error == null || error instanceof StratagraphException;
+    }
+
     private void recordOutcome(@Nullable Throwable error) {
-        if (error == null || error instanceof StratagraphException) {
-            recordResponse();
-        } else if (isLinkFailure(error) && !isTimeout(error)) {
+        if (isResponse(error)) {
+            markReachable();
+        } else if (error != null && isLinkFailure(error) && !isTimeout(error)) {
             markUnreachable(String.valueOf(error.getMessage()));
         }
     }

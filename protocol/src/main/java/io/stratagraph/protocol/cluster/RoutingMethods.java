@@ -20,7 +20,22 @@ public final class RoutingMethods {
                     57, "routing.forward", ForwardRequest.class, ForwardResponse.class)
             .withPartition(ForwardRequest::partition);
 
+    /** Takes a partition id, and returns the term in which the node leads it, or 0. From feature version 3. */
+    public static final RpcMethod<Integer, Long> GET_LEADER_TERM = RpcMethod.of(
+                    95, "routing.getLeaderTerm", Integer.class, Long.class)
+            .withWorkClass(WorkClass.COMMIT)
+            .withPartition(partition -> partition);
+
+    /** Makes a leader of an earlier term step down, since it may be cut off from its successor. One-way, from feature version 3. */
+    public static final RpcMethod<LeaderTerm, Void> REPORT_LEADER_TERM = RpcMethod.of(
+                    96, "routing.reportLeaderTerm", LeaderTerm.class, Void.class)
+            .withWorkClass(WorkClass.COMMIT)
+            .withPartition(LeaderTerm::partition);
+
     private RoutingMethods() {}
+
+    /** A term in which another replica leads the partition. */
+    public record LeaderTerm(int partition, long term) {}
 
     /** An encoded request of the method with {@code methodId}. */
     public record ForwardRequest(String targetName, int partition, int methodId, boolean isOneWay, byte[] payload) {}

@@ -214,6 +214,13 @@ public final class Replica {
         isSoleVoterAllowed = true;
     }
 
+    /** Does not adopt {@code leaderTerm}, which no member has sent. */
+    public void learnLeaderTerm(long leaderTerm) {
+        if (leader != null && leaderTerm > getTerm()) {
+            stepDown("a client reports a leader in term=" + leaderTerm);
+        }
+    }
+
     public void stopCampaigning() {
         elector.stopCampaigning();
     }

@@ -207,6 +207,13 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
     }
 
     @Override
+    public void learnLeaderTerm(long leaderTerm) {
+        if (isLeader()) {
+            replica.learnLeaderTerm(leaderTerm);
+        }
+    }
+
+    @Override
     public void stopCampaigning() {
         replica.stopCampaigning();
     }

@@ -44,6 +44,20 @@ final class ReadServer {
         rpc.register(ReadBarrier.METHOD, (_, request) -> getBarrier(request));
         rpc.register(
                 RoutingMethods.PROBE, (_, partition) -> CompletableFuture.completedFuture(getDelayMicros(partition)));
+        rpc.register(RoutingMethods.GET_LEADER_TERM, (_, partition) -> {
+            PartitionReplica replica = host.findReplica(partition);
+            return CompletableFuture.completedFuture(
+                    replica != null && replica.getGroup().isLeader()
+                            ? replica.getGroup().getTerm()
+                            : 0L);
+        });
+        rpc.register(RoutingMethods.REPORT_LEADER_TERM, (_, report) -> {
+            PartitionReplica replica = host.findReplica(report.partition());
+            if (replica != null) {
+                replica.getGroup().learnLeaderTerm(report.term());
+            }
+            return CompletableFuture.completedFuture(null);
+        });
     }
 
     /** While the partition serves no epoch, or an earlier one, its reads are retried as during an election. */

@@ -22,6 +22,7 @@ import io.stratagraph.protocol.storage.ReadBatchResponse;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.protocol.storage.StorageMethods;
 import io.stratagraph.protocol.transaction.TransactionMethods;
+import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.RpcMethod;
@@ -94,6 +95,48 @@ class ReadRoutingTest {
             }
             simulation.runFor(Duration.ofMillis(300));
         }
+    }
+
+    /** The leader allows for the stalls of its followers, so it would keep leading for over 6 s, and respond to probes. */
+    @ParameterizedTest
+    @CsvSource({"0, 1, true", "1, 1, true", "1, 2, true", "0, 1, false", "1, 2, false"})
+    void cutOffLeaderStepsDownSoonAlthoughItsFollowersHaveStalledTwice(
+            int partition, int stalledFollowerCount, boolean isWrite) {
+        ClusterNode leader = cluster.getNode(front.view().getRouter().getLeader(partition));
+        List<SimulatedNode> followers = cluster.getNodes(NodeRole.STORAGE).stream()
+                .filter(node -> !node.equals(leader))
+                .map(ClusterNode::getMachine)
+                .toList();
+        for (int count = 0; count < 2 * stalledFollowerCount; count++) {
+            SimulatedNode follower = followers.get(count % stalledFollowerCount);
+            follower.pause();
+            simulation.runFor(Duration.ofSeconds(2));
+            follower.resume();
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+        setValues(1);
+        RaftGroup group = leader.findStorage().listGroups().stream()
+                .filter(candidate -> candidate.getGroupId() == partition)
+                .findFirst()
+                .orElseThrow();
+        assertThat(group.isLeader()).isTrue();
+        List<ElementId> vertexIds = List.of(ids.get(partition));
+
+        simulation.getNetwork().partition(List.of(leader.getMachine()), followers);
+        long startNanos = simulation.getNanos();
+        while (getTimeSince(startNanos).compareTo(Duration.ofSeconds(4)) < 0) {
+            long requestNanos = simulation.getNanos();
+            if (isWrite) {
+                commitWrites(
+                        transaction -> transaction.setProperty(ids.get(partition), KEY, List.of(PropertyValue.of(1L))));
+            } else {
+                assertThat(readValues(vertexIds)).containsExactly(1L);
+            }
+            assertThat(getTimeSince(requestNanos)).isLessThan(Duration.ofMillis(1500));
+            simulation.runFor(Duration.ofMillis(20));
+        }
+
+        assertThat(group.isLeader()).isFalse();
     }
 
     @Test
