@@ -14,3 +14,7 @@ rule, so they also remove a vertex that a larger heap stored. `drop()` still rea
 **Cost.** Restoring an element of 120 MiB needs a heap of 1.5 to 3 GiB. An edge, or unique values, stored through a larger heap still need that heap to be removed.
 
 **Tests.** `HttpRequestReaderTest.limitsAnOperatorRequestByTheRequestMemory` and `VertexRemovalTest.removesAVertexThatExceedsTheRequestMemoryAndReleasesItsClaim`.
+
+**Still open.** `RemoveEdge` carries all stored properties, from which storage derives the edge's key in each order and validates ranges, and a claim is released by its value.
+Removing either without reading it needs new log entries; that was not attempted. `VertexRemovalTest.removesAnEdgeThatExceedsTheRequestMemory` and
+`removesUniqueValuesThatExceedTheRequestMemory` are expected to fail.

@@ -22,6 +22,8 @@ holds in reverse. So no function of a vertex's own record keeps those ids and se
 | --- | --- |
 | Read the mirror vertex when an id is derived | Adding the mirror changes a saved id, which then names the wrong property |
 | Read the mirror at each write, and store another id | Pairs that 0.2.0 stored stay. Every property write and loaded row would read and validate a second vertex |
+| Store another id with each new value of a vertex with a string id | Pairs that 0.2.0 stored stay. Each such value grows by its id, and an overwrite changes a saved id |
+| Another hash for clusters that 0.3.0 creates | A restore of a backup from 0.2.0 would change every saved id |
 | New ids, with the old ones as aliases in `hasId()` | `id().is(saved)` and every comparison in a client stop matching |
 
 None of them helps against chance either: ids have 53 bits, so a graph with 10^8 values has two equal ones with a probability of about 40%. Only a

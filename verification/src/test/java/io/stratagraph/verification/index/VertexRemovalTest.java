@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Expiry and interrupted drops end in time, whatever the sizes of the edges and the number of drops. */
 class VertexRemovalTest {
@@ -68,6 +69,56 @@ class VertexRemovalTest {
         assertThat(listVertexIds()).containsExactly(1L);
         front.write(transaction -> transaction.setProperty(ElementId.of(1), "number", Front.toProperties(7L)));
         assertThat(front.verifyGraph().hasDifferences()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void removesAnEdgeThatExceedsTheRequestMemory() {
+        addLargeEdge();
+
+        assertThat(dropFirstVertex(2 << 20)).containsExactly(1L);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void removesUniqueValuesThatExceedTheRequestMemory() {
+        addLargeUniqueValues();
+
+        assertThat(dropFirstVertex(2 << 20)).containsExactly(1L);
+    }
+
+    @Test
+    void removesALargeEdgeAndUniqueValuesWithEnoughRequestMemory() {
+        addLargeUniqueValues();
+        addEdge(1, 2, 1_000_000);
+
+        assertThat(dropFirstVertex(64 << 20)).containsExactly(1L);
+    }
+
+    private void addLargeEdge() {
+        front.addVertices(2, id -> id);
+        addEdge(1, 2, 1_000_000);
+    }
+
+    private void addLargeUniqueValues() {
+        front.applySchema(Front.createIndex("token", IndexType.STRING, true));
+        front.addVertices(2, id -> id);
+        front.write(transaction -> transaction.setProperty(
+                ElementId.of(0),
+                "token",
+                IntStream.range(0, 2_000)
+                        .mapToObj(index ->
+                                Front.toProperties(index + "x".repeat(1_000)).getFirst())
+                        .toList()));
+    }
+
+    /** Lets a front server with {@code requestMemoryBytes} finish the drop of vertex 0, and returns the ids that remain. */
+    private List<Long> dropFirstVertex(int requestMemoryBytes) {
+        front.write(transaction -> transaction.markVertex(ElementId.of(0), false));
+        cluster.addFront(false, new LoopConditions(Duration.ofNanos(2_000), Duration.ZERO, 1024, requestMemoryBytes))
+                .startExpiry();
+        cluster.runForSeconds(25);
+        return listVertexIds();
     }
 
     @Test
