@@ -4,6 +4,7 @@
 - **How it showed:** At a vertex with 6,000 edges each way, `not(where(lt('p')).by('opt'))` and conditions with `math()` or `project()` took 5 to 10 s.
   0.2.0 took 0.04 to 0.3 s. The results were right.
 - **Cause:** The [fix for skipped errors](bug-known-W6-error-of-pruned-pair.md) tested every pair for which it could not rule out an error.
-- **Fix:** A query makes at most 100,000 such tests, and then skips passed edges as 0.2.0 did. One limit covers every kind of condition.
-- **Cost:** The older bug remains past the limit, and is a known issue. A timeout of a valid query is worse than a skipped error of a duplicate.
-- **Test:** `ExecutorWorkTest.boundsTheSearchForErrorsBeforeDedup` bounds the work units.
+- **Fix:** `PairCondition` also rules out errors for absent operands, and for chains of `select()`, `project()`, `math()` and `where()`.
+- **Failed attempt:** A limit of 100,000 such tests per query restored the speed, but skipped errors past it.
+- **Cost:** A divisor that depends on both edges, as in `(q - p) / (q + p)`, and an alternative of `or()` that would fail if it ran, take one test per pair.
+- **Test:** `ExecutorWorkTest.boundsTheSearchForErrorsBeforeDedup` and `testsEachPairOnceIfAConditionMayFail` bound the work units.

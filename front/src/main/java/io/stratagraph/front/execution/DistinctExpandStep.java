@@ -20,12 +20,9 @@ import org.jspecify.annotations.Nullable;
  * Runs {@link ExpandDistinct}. The first row with a {@link RowKey} reads its list, and each later one tests only the items
  * that have not passed yet. With a threshold condition and k rows in random order, an item is tested about ln k times.
  *
- * <p>Where {@link PairCondition} cannot rule out an error, passed items are tested again. That takes time for each pair, so it
- * stops after {@link #MAX_RETEST_COUNT} tests in a query.
+ * <p>Where {@link PairCondition} cannot rule out an error, passed items are tested again. That takes time for each pair.
  */
 final class DistinctExpandStep implements WindowOperator.Step {
-    static final long MAX_RETEST_COUNT = 100_000;
-
     /** Forgetting the remainders only repeats results. */
     private static final long MAX_RETAINED_BYTES = 16 << 20;
 
@@ -49,9 +46,6 @@ final class DistinctExpandStep implements WindowOperator.Step {
 
         /** False until the whole list has been tested, and afterwards if an item did not fit into the memory limit. */
         boolean isComplete;
-
-        /** The size of the whole list, once {@code isComplete}. */
-        long listSize;
     }
 
     private final Scope scope;
@@ -224,7 +218,6 @@ final class DistinctExpandStep implements WindowOperator.Step {
             } else if (readingRows.get(row)) {
                 return advanceList(demand, remainder, output);
             } else if (remainder.isComplete && testedCount == 0 && needsWholeList(remainder)) {
-                scope.context.recordRetests(remainder.listSize + window.size());
                 // An incomplete remainder makes the row test its whole list.
                 rowRemainders[row] = new Remainder();
             } else if (remainder.isComplete) {
@@ -238,21 +231,15 @@ final class DistinctExpandStep implements WindowOperator.Step {
         private boolean needsWholeList(Remainder remainder) {
             Object item = remainder.passedItem;
             return item != null
-                    && scope.context.mayRetest()
                     && !testSafety(
                             item,
                             extendPath(item),
                             (condition, path) -> condition.isSafeRow(item, path, window.getSack(row)));
         }
 
-        /** Retained items that have passed must leave memory for the others, or every row would read its list. */
         private boolean needsRetests(Object item) {
-            return scope.context.mayRetest()
-                    && retainedBytes < MAX_RETAINED_BYTES / 4
-                    && !testSafety(
-                            item,
-                            extendPath(item),
-                            (condition, path) -> condition.isSafeItem(item, path, window.getSack(row)));
+            return !testSafety(
+                    item, extendPath(item), (condition, path) -> condition.isSafeItem(item, path, window.getSack(row)));
         }
 
         /** Makes each further row without a complete remainder read its own list, in one batch. */
@@ -281,7 +268,6 @@ final class DistinctExpandStep implements WindowOperator.Step {
                 if (items.getInvocation(itemIndex) != row) {
                     continue;
                 }
-                remainder.listSize += remainder.isComplete ? 0 : 1;
                 if (emitItem(item, output) != Verdict.PASSES) {
                     retainItem(remainder, item, false);
                 } else if (needsRetests(item)) {
@@ -311,10 +297,7 @@ final class DistinctExpandStep implements WindowOperator.Step {
             int end = Math.min(remaining.size(), testedCount + TraverserBatch.MAX_SIZE - output.size());
             for (; testedCount < end; testedCount++) {
                 Object item = remaining.get(testedCount);
-                if (item instanceof UnsafeItem(Object unsafeItem) && !scope.context.mayRetest()) {
-                    releaseItem(remainder, unsafeItem);
-                } else if (item instanceof UnsafeItem(Object unsafeItem)) {
-                    scope.context.recordRetests(1);
+                if (item instanceof UnsafeItem(Object unsafeItem)) {
                     retestItem(unsafeItem, output);
                     remaining.set(keptCount++, item);
                 } else if (emitItem(item, output) != Verdict.PASSES) {
@@ -322,7 +305,8 @@ final class DistinctExpandStep implements WindowOperator.Step {
                 } else if (needsRetests(item)) {
                     remaining.set(keptCount++, new UnsafeItem(item));
                 } else {
-                    releaseItem(remainder, item);
+                    changeMemory(-Values.estimateBytes(item));
+                    remainder.passedItem = item;
                 }
             }
             if (testedCount == remaining.size()) {
@@ -334,11 +318,6 @@ final class DistinctExpandStep implements WindowOperator.Step {
                 }
                 finishRow();
             }
-        }
-
-        private void releaseItem(Remainder remainder, Object passedItem) {
-            changeMemory(-Values.estimateBytes(passedItem));
-            remainder.passedItem = passedItem;
         }
 
         /** Emits {@code item}, which has passed before, only if the steps after this one may fail for it. */

@@ -29,7 +29,6 @@ final class QueryContext {
     private final BiConsumer<Object, Throwable> resumeAction;
     private long totalWorkUnits;
     private long sliceEndWorkUnits;
-    private long remainingRetestCount = DistinctExpandStep.MAX_RETEST_COUNT;
     private boolean isClosed;
     /** At most {@code reservedBytes}. */
     private long usedBytes;
@@ -127,15 +126,6 @@ final class QueryContext {
 
     long getTotalWorkUnits() {
         return totalWorkUnits;
-    }
-
-    /** Returns whether the query may still test pairs of edges whose results it does not need, to find an error. */
-    boolean mayRetest() {
-        return remainingRetestCount > 0;
-    }
-
-    void recordRetests(long count) {
-        remainingRetestCount -= count;
     }
 
     /** A unit is one row in one operator. */

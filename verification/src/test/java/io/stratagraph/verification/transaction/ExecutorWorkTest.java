@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Counts the reads of the executor on a graph in which vertices 0 and 1 each pay all others, over many pages. */
 @Tag("slow")
@@ -137,11 +136,12 @@ class ExecutorWorkTest {
             strings = {
                 "not(where(lt('p')).by('missing'))",
                 "or(where(gt('p')).by('time'), where(gt('p')).by('missing'))",
-                "or(where(gt('p')).by('time'), select('p').math('1 / (_ - _)').by('time'))",
+                "or(where(gt('p')).by('time'), math('(_ - p) / p').by('missing'))",
                 "as('q').filter(select('p', 'q').by('time').math('q - p').is(gt(0)))",
                 "filter(project('a', 'b').by('time').by(select('p').values('time')).math('a - b').is(gt(0)))",
                 "filter(project('a', 'b').by('time').by(select('p').values('time')).where('a', gt('b')))",
-                "as('q').filter(math('(q - p) / (q + p)').by('time').is(gt(0)))",
+                "filter(project('a', 'b').by('time').by(select('p').values('time')).math('(a - b) / a').is(gt(0)))",
+                "filter(values('time').math('_ - p').by().by('time').is(gt(0)))",
                 "as('q').filter(math('q - p').by('time').math('abs(_)').is(gt(0)))"
             })
     void boundsTheSearchForErrorsBeforeDedup(String condition) {
@@ -156,10 +156,37 @@ class ExecutorWorkTest {
         assertThat(hub.request.getWorkUnits()).isLessThan(500_000);
     }
 
-    /** The first 200 rows test 200,000 pairs. The next has the time of an outgoing edge, so the fallback divides by zero. */
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void failsForAnErrorOfOnePairAtALargeHub() {
+    /** Only a test of each of the 160,000 pairs shows that these conditions do not fail. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "or(where(gt('p')).by('time'), select('p').math('1 / (_ - _)').by('time'))",
+                "as('q').filter(math('(q - p) / (q + p)').by('time').is(gt(0)))"
+            })
+    void testsEachPairOnceIfAConditionMayFail(String condition) {
+        ScriptRunner hub = new ScriptRunner(3);
+        hub.commitWrites(transaction -> LongStream.range(0, 800)
+                .forEach(time -> transaction.addEdge(ScriptRunner.createEdge(time / 400, time / 400 + 1, time))));
+
+        Outcome outcome = hub.runScript(
+                "g.V(1).in().dedup().outE().as('p').inV().outE().%s.dedup().count()".formatted(condition));
+
+        assertThat(outcome.results()).containsExactly(400L);
+        assertThat(hub.request.getWorkUnits()).isLessThan(10 * 160_000);
+    }
+
+    /** The first 200 rows have 200,000 pairs. The next has the time of an outgoing edge, so the fallback divides by zero. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "where(math('1 / (_ - p)').by('time').is(neq(0)))",
+                "where(math('_ - p').by('time').math('1 / _').is(neq(0)))",
+                "where(values('time').math('1 / (p - 700)').by('time').is(neq(0)))",
+                "where(project('a', 'b').by('time').by(select('p').values('time')).math('a / (b - 700)').is(neq(0)))",
+                "or(where(neq('p')).by('time'), math('1 / (_ - 700)').by('time'))",
+                "not(math('_ / (p - 700)').by(values('time').is(300)).by('time').is(0))"
+            })
+    void failsForAnErrorOfOnePairAtALargeHub(String condition) {
         ScriptRunner hub = new ScriptRunner(4);
         hub.commitWrites(transaction -> {
             LongStream.range(0, 200).forEach(time -> transaction.addEdge(ScriptRunner.createEdge(0, 1, time)));
@@ -167,9 +194,9 @@ class ExecutorWorkTest {
             transaction.addEdge(ScriptRunner.createEdge(3, 1, 700));
         });
 
-        assertThatThrownBy(
-                        () -> hub.runScript(
-                                "g.V(1).in().dedup().order().by(id).outE().as('p').inV().outE().where(math('1 / (_ - p)').by('time').is(neq(0))).dedup().count()"))
+        assertThatThrownBy(() -> hub.runScript(
+                        "g.V(1).in().dedup().order().by(id).outE().as('p').inV().outE().%s.dedup().count()"
+                                .formatted(condition)))
                 .hasMessageContaining("by zero");
     }
 

@@ -57,8 +57,8 @@ final class MathExpression implements Combiner {
     private final List<String> variables;
     private final Term root;
 
-    /** Whether a divisor has several variables. */
-    private final boolean mayFailForCombination;
+    /** The largest number of variables in one divisor. */
+    private final int divisorVariableCount;
 
     private MathExpression(String text) {
         variables = IDENTIFIER
@@ -74,7 +74,7 @@ final class MathExpression implements Combiner {
             for (Token token : tokens) {
                 stack.push(createTerm(token, stack));
             }
-            mayFailForCombination = hasDivisorOfSeveralVariables(tokens);
+            divisorVariableCount = countDivisorVariables(tokens);
         } catch (RuntimeException e) {
             throw new UnsupportedStepException("the expression is malformed");
         }
@@ -110,11 +110,17 @@ final class MathExpression implements Combiner {
 
     @Override
     public boolean mayFailForCombination() {
-        return mayFailForCombination;
+        return divisorVariableCount > 1;
+    }
+
+    @Override
+    public boolean mayFailForNumbers() {
+        return divisorVariableCount > 0;
     }
 
     /** {@code tokens} are in postfix order, so a divisor ends directly before its operator. */
-    private static boolean hasDivisorOfSeveralVariables(Token[] tokens) {
+    private static int countDivisorVariables(Token[] tokens) {
+        int maxCount = 0;
         for (int end = 0; end < tokens.length; end++) {
             if (tokens[end] instanceof OperatorToken token
                     && DIVISIONS.contains(token.getOperator().getSymbol())) {
@@ -125,12 +131,10 @@ final class MathExpression implements Combiner {
                         names.add(variable.getName());
                     }
                 }
-                if (names.size() > 1) {
-                    return true;
-                }
+                maxCount = Math.max(maxCount, names.size());
             }
         }
-        return false;
+        return maxCount;
     }
 
     private static int countArguments(Token token) {

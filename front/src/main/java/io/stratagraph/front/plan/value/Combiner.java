@@ -13,6 +13,11 @@ public interface Combiner {
         return false;
     }
 
+    /** Returns whether it can fail for some numbers and succeed for others. */
+    default boolean mayFailForNumbers() {
+        return false;
+    }
+
     /** A combiner that {@link #mayFailForCombination}. */
     @FunctionalInterface
     interface Fallible extends Combiner {
