@@ -7,7 +7,7 @@
 - **Cause:** Every merged traverser was split into all its paths. `local()` did not count as a write, and a leading test ran on a whole batch or bulk.
 - **Fix:** `BulkSplitter` stops splitting once a copy has not reached the write, since the other copies would see the same graph. Nothing is split in a
   child traversal if sacks merge. A leading test takes one traverser at a time.
-- **Cost:** One more traverser per vertex and iteration. A `skip()` or a local side effect in the loop still takes each path separately.
+- **Cost:** One more traverser per vertex and iteration.
 - **Test:** `QuerySemanticsTest.mergesThePathsOfALoopThatReachNoWrite`, and the cases "A test sees the write" and "A loop before a write".
 
 Seconds for a loop with 3^n paths, of which three reach the write; one run each on a busy host, with a timeout of 5 s:
@@ -21,4 +21,6 @@ Seconds for a loop with 3^n paths, of which three reach the write; one run each 
 | | Before | 0.24 | 1.96 | Timeout | Timeout |
 | | After | 0.16 | 0.12 | 0.13 | 0.08 |
 
-`KnownQueryIssuesTest.mergesThePathsOfALoopWithASkipBeforeAWrite` is expected to fail. Every copy reaches the `skip()`, so none ends the splitting.
+A loop with a `skip()` still took exponential time, since every copy reached the range and so none ended the splitting. Now only a copy that the range drops
+continues it (`SkipCounter`); `QuerySemanticsTest.mergesThePathsOfALoopWithASkipBeforeAWrite` has that loop. A side effect in a child traversal
+is defined to run once per traverser, so it takes each path separately with or without a write, as `local()` does in TinkerPop.

@@ -8,5 +8,15 @@
 - **Fix:** With a merge operator, the fallback splits only for the one step that ignores bulk, and `RebulkStep` joins that step's outputs. A query that
   requests merging gets no paths for `select(all)`.
 - **Cost:** Such a query behaves as on TinkerGraph: a filter runs once for a merged traverser, and `select(all)` takes an equal value for the same visit.
-  Copies stay apart after `addV()` and `addE()`, and in a branch or loop whose condition has an effect.
 - **Test:** `QuerySemanticsTest`, cases "The copies of a merged traverser" and "A label's history".
+
+## Copies that stay apart
+
+- **How it showed:** After `addV()` or `addE()`, and in a branch, sort or loop whose condition has an effect, the copies differ or merge inside the step, so
+  `RebulkStep` cannot join them. `withSack(1,sum).V(a,a).barrier().addV().label().barrier().sack()` returned 4 instead of 2.
+- **Fix:** Each copy carries a `CopiedSack`, which names the split and the copy. A merge takes the sack from the first copy that arrives, at any later step.
+- **Other options:** Joining the copies at the next barrier fails for `addV().barrier().label().barrier()`. An identity element for all copies but one
+  changes `sack()` on them, and loses the sack if a filter drops that one.
+- **Cost:** If two copies have each merged with other traversers before they meet, no operator can separate the sums, and the request is refused. A merge takes
+  time for each split that its sack derives from.
+- **Test:** The same cases, and `QuerySemanticsTest.refusesToMergeSacksThatOverlapPartly`.

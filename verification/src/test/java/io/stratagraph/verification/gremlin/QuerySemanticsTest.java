@@ -256,7 +256,9 @@ class QuerySemanticsTest {
                 "until(hasId('a4')).repeat(out().where(loops().is(lt(36))))",
                 "repeat(out()).emit(hasId('a4')).times(36).hasId('a4')",
                 "union(repeat(out()).emit().times(36).hasId('a4')).limit(5)",
-                "repeat(out().aggregate('seen')).emit().times(36).hasId('a4')"
+                "repeat(out().aggregate('seen')).emit().times(36).hasId('a4')",
+                "repeat(union(hasId('cycle').out().skip(1), hasId('start').out())).emit().times(36).hasId('a4')",
+                "local(repeat(union(hasId('cycle').out().skip(1), hasId('start').out())).emit().times(36).hasId('a4'))"
             })
     void mergesThePathsOfALoopThatReachNoWrite(String loop) {
         runScript(client, CREATE_GRAPH);
@@ -267,6 +269,32 @@ class QuerySemanticsTest {
         assertThat(runScript(client, SOURCES.get(1) + ".V('start')." + loop + ".property(list,'visit',1).count()"))
                 .isEqualTo("[3]");
         assertThat(runScript(client, "g.V().values('visit')")).isEqualTo("[1, 1, 1]");
+    }
+
+    /** The first copies of both traversers merge at 1, and the second ones at 2. Their sums cannot be separated afterwards. */
+    @Test
+    void refusesToMergeSacksThatOverlapPartly() {
+        runScript(client, CREATE_GRAPH);
+
+        assertThatThrownBy(() -> runScript(
+                        client,
+                        "g.withSack(1,sum).V('a3','a3','a4','a4').barrier().addE('copy').to(V('a1'))"
+                                + ".map(outV().outE('copy').count()).barrier().constant(0).barrier().sack()"))
+                .hasMessageContainingAll("INVALID_REQUEST", "would count a sack twice");
+    }
+
+    /** The loop has about 4^20 paths, and none reaches the write. */
+    @Test
+    void mergesThePathsOfALoopWithASkipBeforeAWrite() {
+        runScript(client, CREATE_GRAPH);
+        runScript(client, "g.addV().property(id, 'cycle').as('v').addE('e').to('v').outV().addE('e').to('v').count()");
+
+        assertThat(
+                        runScript(
+                                client,
+                                SOURCES.get(1)
+                                        + ".V('cycle').repeat(union(out(), out()).skip(1)).times(20).hasId('other').property('visit', 1).count()"))
+                .isEqualTo("[0]");
     }
 
     @ParameterizedTest

@@ -67,7 +67,8 @@ final class BudgetStep extends AbstractStep<Object, Object> implements PassThrou
             return output -> chargeValue(budget, output.get());
         }
         if (step instanceof SackValueStep) {
-            return output -> budget.chargeMemory(StepAllocations.estimateShallowBytes(output.sack()));
+            return output ->
+                    budget.chargeMemory(StepAllocations.estimateShallowBytes(CopiedSack.getValue(output.sack())));
         }
         return StepAllocations.createsValue(step)
                 ? output -> budget.chargeMemory(StepAllocations.estimateShallowBytes(output.get()))

@@ -1,37 +1,45 @@
 package io.stratagraph.front.fallback.process;
 
 import io.stratagraph.front.fallback.structure.WorkBudget;
+import java.util.function.LongSupplier;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Splits a traverser of bulk n into traversers of bulk 1.
  *
- * <p>A splitter with a {@code target} stops once a copy has sent no traverser to that later splitter. No step between the two has
- * an effect, so the remaining copies would see the same graph, and they continue as one traverser. A loop thus works per path only
- * for the paths that reach the target.
+ * <p>A splitter with an {@code eventCounter} stops once a copy has left that count unchanged: it has caused no effect, and no range has
+ * skipped it. The remaining copies would see the same state, so they continue as one traverser. A loop thus works per path only
+ * for the paths that reach an effect or are skipped.
  */
 final class BulkSplitter {
     private final WorkBudget budget;
-    private final @Nullable BulkSplitter target;
+    private final @Nullable LongSupplier eventCounter;
 
     private long outputCount;
 
-    /** The traverser of which the last output was a copy, and the {@code outputCount} of {@code target} at that time. */
+    /** The traverser of which the last output was a copy, and the count of events at that time. */
     private Traverser.@Nullable Admin<?> lastSource;
 
-    private long lastTargetCount;
+    private long lastEventCount;
+
+    /** Identifies the traverser that was split last. */
+    private Object origin = new Object();
 
     /** Whether only the remaining copies of the current traverser may be taken. */
     private boolean isInputPaused;
 
-    BulkSplitter(WorkBudget budget, @Nullable BulkSplitter target) {
+    BulkSplitter(WorkBudget budget, @Nullable LongSupplier eventCounter) {
         this.budget = budget;
-        this.target = target;
+        this.eventCounter = eventCounter;
     }
 
     long getOutputCount() {
         return outputCount;
+    }
+
+    Object getOrigin() {
+        return origin;
     }
 
     boolean hasRemainingCopies() {
@@ -50,13 +58,15 @@ final class BulkSplitter {
     @SuppressWarnings("ReferenceEquality") // An equal traverser may have arrived after a write.
     <S> Traverser.Admin<S> takeTraverser(Traverser.Admin<S> source) {
         outputCount++;
-        if (source.bulk() == 1 || (target != null && source == lastSource && target.outputCount == lastTargetCount)) {
+        long eventCount = eventCounter == null ? 0 : eventCounter.getAsLong();
+        if (source.bulk() == 1 || (eventCounter != null && source == lastSource && eventCount == lastEventCount)) {
             lastSource = null;
             return source;
         }
         budget.charge(1);
+        origin = source == lastSource ? origin : new Object();
         lastSource = source;
-        lastTargetCount = target == null ? 0 : target.outputCount;
+        lastEventCount = eventCount;
         Traverser.Admin<S> copy = source.split();
         copy.setBulk(1);
         source.setBulk(source.bulk() - 1);

@@ -11,8 +11,8 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.util.AbstractStep;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Joins the equal outputs that the previous step has for the copies of one traverser, and keeps their sack. Each copy has the whole
- * sack, so a later barrier would combine that sack with itself.
+ * Joins the equal outputs that the previous step has for the copies of one traverser, and keeps their sack. If no output remains apart, later
+ * merges need no {@link CopiedSack}.
  */
 final class RebulkStep<S> extends AbstractStep<S, S> {
     /** The outputs of one copy have different {@code occurrenceNumber}s, so they stay separate. */
@@ -49,17 +49,24 @@ final class RebulkStep<S> extends AbstractStep<S, S> {
     private Queue<Traverser.Admin<S>> joinOutputs(Traverser.Admin<S> first) {
         Map<OutputKey, Traverser.Admin<S>> joined = new LinkedHashMap<>();
         Map<Traverser<S>, Integer> occurrenceCounts = new HashMap<>();
-        long copyNumber = splitter.getOutputCount();
+        long firstCopyNumber = splitter.getOutputCount();
+        long copyNumber = firstCopyNumber;
+        boolean hasSeveralCopies = false;
         for (Traverser.Admin<S> output = first; output != null; output = starts.hasNext() ? starts.next() : null) {
             if (copyNumber != splitter.getOutputCount()) {
                 copyNumber = splitter.getOutputCount();
                 occurrenceCounts.clear();
             }
-            OutputKey key = new OutputKey(output, output.sack(), occurrenceCounts.merge(output, 1, Integer::sum));
+            OutputKey key = new OutputKey(
+                    output, CopiedSack.getValue(output.sack()), occurrenceCounts.merge(output, 1, Integer::sum));
             Traverser.Admin<S> earlier = joined.putIfAbsent(key, output);
             if (earlier != null) {
                 earlier.setBulk(earlier.bulk() + output.bulk());
             }
+            hasSeveralCopies |= earlier == null && copyNumber != firstCopyNumber;
+        }
+        if (!hasSeveralCopies) {
+            joined.values().forEach(output -> output.sack(CopiedSack.removeMark(output.sack(), splitter.getOrigin())));
         }
         return new ArrayDeque<>(joined.values());
     }

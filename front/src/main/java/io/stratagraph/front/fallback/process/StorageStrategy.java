@@ -74,10 +74,11 @@ public final class StorageStrategy extends AbstractTraversalStrategy<TraversalSt
         if (isLookup) {
             return;
         }
+        boolean marksSacks = SackRewriter.tryRewrite(root, graph.getBudget());
         TraversalHelper.applyTraversalRecursively(GroupRewriter::rewriteGroups, root);
         TraversalHelper.applyTraversalRecursively(InputLimitStep::insertInto, root);
         TraversalHelper.applyTraversalRecursively(ReservoirStep::insertInto, root);
-        UnbulkPlanner.insertInto(root, graph.getBudget());
+        UnbulkPlanner.insertInto(root, graph.getBudget(), marksSacks);
         TraversalHelper.applyTraversalRecursively(
                 traversal -> BudgetStep.insertInto(traversal, graph.getBudget()), root);
         ValueSemantics.correctSteps(root);

@@ -2,6 +2,8 @@ package io.stratagraph.front.fallback.process;
 
 import io.stratagraph.front.fallback.semantics.Steps;
 import io.stratagraph.front.fallback.structure.WorkBudget;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
@@ -46,14 +48,43 @@ final class UnbulkPlanner {
         /** Whether a write may run for one input of {@code step} before the next is computed. */
         final boolean precedesWrite;
 
+        /** Of the ranges on the way to {@code step}. */
+        final List<SkipCounter> skipCounters = new ArrayList<>();
+
+        private final @Nullable Target outer;
         private @Nullable BulkSplitter splitter;
 
         Target(Step<?, ?> step, boolean precedesWrite) {
             this.step = step;
             this.precedesWrite = precedesWrite;
+            this.outer = null;
+        }
+
+        /** Creates the target for a local child, whose ranges start anew for each input and so do not concern {@code outer}. */
+        Target(Target outer) {
+            this.step = outer.step;
+            this.precedesWrite = outer.precedesWrite;
+            this.outer = outer;
+        }
+
+        /** Returns a splitter that stops once a copy has neither reached {@code step} nor been skipped by a range. */
+        BulkSplitter createEarlierSplitter() {
+            requireSplitter();
+            return new BulkSplitter(budget, this::countEvents);
+        }
+
+        private long countEvents() {
+            long count = outer == null ? requireSplitter().getOutputCount() : outer.countEvents();
+            for (SkipCounter counter : skipCounters) {
+                count += counter.getSkippedCount();
+            }
+            return count;
         }
 
         BulkSplitter requireSplitter() {
+            if (outer != null) {
+                return outer.requireSplitter();
+            }
             if (splitter == null) {
                 splitter = new BulkSplitter(budget, null);
                 insertStep(step.getTraversal(), Steps.findIndex(step), splitter);
@@ -71,18 +102,20 @@ final class UnbulkPlanner {
     /**
      * Inserts a step before each step that ignores bulk, and wherever that bulk arises. The steps in between thus see the writes
      * that were made for the earlier traversers. Child traversals are included.
+     *
+     * @param marksSacks whether {@link SackRewriter} has rewritten {@code root}
      */
-    static void insertInto(Traversal.Admin<?, ?> root, WorkBudget budget) {
+    static void insertInto(Traversal.Admin<?, ?> root, WorkBudget budget, boolean marksSacks) {
         UnbulkPlanner planner = new UnbulkPlanner(budget);
         if (root.getSideEffects().getSackMerger() == null) {
             planner.planTraversal(root, null);
         } else {
-            Steps.forEachStep(root, planner::splitForOneStep);
+            Steps.forEachStep(root, step -> planner.splitForOneStep(step, marksSacks));
         }
     }
 
-    /** Copies that merge again would combine their sack with itself, so they exist only within a step that needs them. */
-    private void splitForOneStep(Step<?, ?> step) {
+    /** Copies that merge again would combine their sack with itself, so they are marked, and joined after the step that needs them. */
+    private void splitForOneStep(Step<?, ?> step, boolean marksSacks) {
         Traversal.Admin<?, ?> traversal = step.getTraversal();
         int index = Steps.findIndex(step);
         boolean hasGlobalChildren = step instanceof TraversalParent parent
@@ -94,10 +127,11 @@ final class UnbulkPlanner {
             return;
         }
         BulkSplitter splitter = new BulkSplitter(budget, null);
-        if (!hasGlobalChildren && !(step instanceof Barrier) && !addsElement(step)) {
+        boolean joinsCopies = !hasGlobalChildren && !(step instanceof Barrier) && !addsElement(step);
+        if (joinsCopies) {
             traversal.addStep(index + 1, new RebulkStep<>(traversal, splitter));
         }
-        insertStep(traversal, index, splitter);
+        traversal.addStep(index, new UnbulkStep<>(traversal, splitter, marksSacks));
     }
 
     /** Such a step has another output for each copy. */
@@ -119,8 +153,10 @@ final class UnbulkPlanner {
             boolean precedesWrite = target != null && target.precedesWrite;
             planChildren(step, precedesWrite ? target : null);
             boolean writes = StepEffects.containsStep(step, UnbulkPlanner::writesPerTraverser);
-            if (writes || ignoresBulk(step) || (target != null && dependsOnEarlierInputs(step))) {
+            if (writes || ignoresBulk(step) || (target != null && dependsOnEarlierInputs(step, !precedesWrite))) {
                 target = new Target(step, precedesWrite || writes);
+            } else if (target != null && skipsInputs(step)) {
+                target.skipCounters.add(SkipCounter.insertAround(step));
             }
         }
         TraversalParent parent = traversal.getParent();
@@ -133,10 +169,11 @@ final class UnbulkPlanner {
         if (step instanceof TraversalParent parent) {
             parent.getGlobalChildren().forEach(child -> planTraversal(child, target));
             parent.getLocalChildren()
-                    .forEach(child -> planTraversal(child, streamsLocalChildren(step) ? target : null));
+                    .forEach(child -> planTraversal(
+                            child, target != null && streamsLocalChildren(step) ? new Target(target) : null));
         }
         if (target != null && step instanceof RepeatStep<?> loop && (loop.untilFirst || loop.emitFirst)) {
-            Steps.replaceInputBuffer(loop, new SplittingBuffer<>(new BulkSplitter(budget, target.requireSplitter())));
+            Steps.replaceInputBuffer(loop, new SplittingBuffer<>(target.createEarlierSplitter()));
         }
     }
 
@@ -145,27 +182,28 @@ final class UnbulkPlanner {
     private void splitBulk(Traversal.Admin<?, ?> traversal, int index, Target target) {
         boolean isAtTarget =
                 index < traversal.getSteps().size() && traversal.getSteps().get(index) == target.step;
-        BulkSplitter targetSplitter = target.requireSplitter();
+        target.requireSplitter();
         if (!isAtTarget) {
-            insertStep(traversal, index, new BulkSplitter(budget, targetSplitter));
+            insertStep(traversal, index, target.createEarlierSplitter());
         }
     }
 
     private static void insertStep(Traversal.Admin<?, ?> traversal, int index, BulkSplitter splitter) {
-        traversal.addStep(index, new UnbulkStep<>(traversal, splitter));
+        traversal.addStep(index, new UnbulkStep<>(traversal, splitter, false));
     }
 
     /** Returns whether {@code step} may pass a traverser after it has dropped an equal one. */
-    private static boolean dependsOnEarlierInputs(Step<?, ?> step) {
-        return switch (step) {
-            case RangeGlobalStepContract<?> range -> range.getLowRange() > 0;
-            case TraversalParent parent ->
-                StepEffects.containsStep(parent.getLocalChildren(), UnbulkPlanner::differsPerRun)
+    private static boolean dependsOnEarlierInputs(Step<?, ?> step, boolean includesRanges) {
+        return step instanceof TraversalParent parent
+                ? StepEffects.containsStep(parent.getLocalChildren(), UnbulkPlanner::differsPerRun)
                         || parent.getGlobalChildren().stream()
                                 .flatMap(child -> child.getSteps().stream())
-                                .anyMatch(UnbulkPlanner::dependsOnEarlierInputs);
-            default -> false;
-        };
+                                .anyMatch(nested -> dependsOnEarlierInputs(nested, includesRanges))
+                : includesRanges && skipsInputs(step);
+    }
+
+    private static boolean skipsInputs(Step<?, ?> step) {
+        return step instanceof RangeGlobalStepContract<?> range && range.getLowRange() > 0;
     }
 
     private static boolean streamsLocalChildren(Step<?, ?> step) {

@@ -10,12 +10,16 @@ import org.jspecify.annotations.Nullable;
 final class UnbulkStep<S> extends AbstractStep<S, S> {
     private final BulkSplitter splitter;
 
+    /** Whether each copy gets a {@link CopiedSack}. */
+    private final boolean marksSacks;
+
     /** Its bulk is the number of copies that remain. */
     private Traverser.@Nullable Admin<S> remainder;
 
-    UnbulkStep(Traversal.Admin<?, ?> traversal, BulkSplitter splitter) {
+    UnbulkStep(Traversal.Admin<?, ?> traversal, BulkSplitter splitter, boolean marksSacks) {
         super(traversal);
         this.splitter = splitter;
+        this.marksSacks = marksSacks;
     }
 
     @Override
@@ -26,6 +30,9 @@ final class UnbulkStep<S> extends AbstractStep<S, S> {
         }
         Traverser.Admin<S> source = remainder == null ? starts.next() : remainder;
         Traverser.Admin<S> output = splitter.takeTraverser(source);
+        if (marksSacks && (remainder != null || output != source)) {
+            output.sack(CopiedSack.markCopy(output.sack(), splitter.getOrigin(), splitter.getOutputCount()));
+        }
         remainder = output == source ? null : source;
         return output;
     }

@@ -37,7 +37,7 @@ public final class Steps {
         }
     }
 
-    static void replaceStep(Step<?, ?> step, Step<?, ?> replacement) {
+    public static void replaceStep(Step<?, ?> step, Step<?, ?> replacement) {
         int index = findIndex(step);
         TraversalHelper.copyLabels(step, replacement, false);
         step.getTraversal().removeStep(index).addStep(index, replacement);
