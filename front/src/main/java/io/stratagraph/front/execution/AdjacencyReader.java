@@ -3,6 +3,7 @@ package io.stratagraph.front.execution;
 import io.stratagraph.front.plan.value.EdgeValue;
 import io.stratagraph.front.plan.value.Values;
 import io.stratagraph.front.read.Page;
+import io.stratagraph.front.transaction.EdgeTest;
 import io.stratagraph.front.transaction.GraphReader;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Direction;
@@ -18,7 +19,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 
 /**
  * Reads adjacency lists as pages of traverser values. Once a query has read many lists, it keeps their first pages, so that
@@ -133,15 +133,19 @@ final class AdjacencyReader {
         return startRead(ids, query);
     }
 
-    /** Reads edges of which later steps keep only those that pass {@code laterFilters}. Other steps must register their own read, so it is not cached. */
+    /** Reads edges or neighbors, of which later steps keep only those that pass {@code laterFilters}. */
+    @SuppressWarnings("unchecked") // Nothing is added to a page.
     CompletableFuture<List<Page<Object>>> readCandidates(
-            List<ElementId> ids, AdjacencyQuery query, Predicate<EdgeRecord> laterFilters) {
-        return reader.readEdges(ids, query, laterFilters)
-                .thenApply(pages -> convertPages(pages, query.direction().getOpposite()));
+            List<ElementId> ids, AdjacencyQuery query, EdgeTest laterFilters) {
+        if (query.output() == AdjacencyQuery.Output.NEIGHBORS) {
+            return (CompletableFuture<List<Page<Object>>>)
+                    (CompletableFuture<?>) reader.readNeighbors(ids, query, laterFilters);
+        }
+        Direction otherEnd = query.direction().getOpposite();
+        return reader.readEdgeCandidates(ids, query, laterFilters).thenApply(pages -> convertPages(pages, otherEnd));
     }
 
     /** Neighbors stay ids, as in a batch. */
-    @SuppressWarnings("unchecked") // Nothing is added to a page.
     private CompletableFuture<List<Page<Object>>> startRead(List<ElementId> ids, AdjacencyQuery query) {
         if (query.getSummarizedKey() != null) {
             return reader.summarizeEdges(ids, query)
@@ -155,11 +159,7 @@ final class AdjacencyReader {
                             .mapToObj(count -> Page.ofLast(List.<Object>of(count)))
                             .toList());
         }
-        if (query.output() == AdjacencyQuery.Output.NEIGHBORS) {
-            return (CompletableFuture<List<Page<Object>>>) (CompletableFuture<?>) reader.readNeighbors(ids, query);
-        }
-        Direction otherEnd = query.direction().getOpposite();
-        return reader.readEdgeCandidates(ids, query).thenApply(pages -> convertPages(pages, otherEnd));
+        return readCandidates(ids, query, EdgeTest.NONE);
     }
 
     private static List<Page<Object>> convertPages(List<Page<EdgeRecord>> pages, Direction otherEnd) {

@@ -80,26 +80,31 @@ final class ExpandStep implements WindowOperator.Step {
             return countEdges(window, ids);
         }
         Bound bound = node.bound();
-        if (bound == null
-                && !node.laterFilters().nodes().isEmpty()
-                && node.getQuery().output() == Output.EDGES
-                && !node.includesTies()
-                && scope.context.transaction.getReader().hasSnapshotIsolation()) {
-            return openLists(window, query -> adjacency.readCandidates(ids, query, node.laterFilters()));
-        }
         if (bound == null) {
             return openLists(
                     window,
                     query -> addTies(
                             ids,
                             query,
-                            hasDistinctInput
-                                    ? adjacency.readUncached(ids, query)
+                            hasDistinctInput || registersFilters()
+                                    ? readUncached(ids, query)
                                     : adjacency.readFirstPages(ids, query)));
         }
         OperandColumn operands = new OperandColumn(scope, bound.operand(), window);
         return Operator.defer(
                 _ -> operands.poll() ? openLists(window, query -> readBounded(ids, query, bound, operands)) : null);
+    }
+
+    /** Other steps must then register their own read of a list, so it is not cached. */
+    private boolean registersFilters() {
+        return !node.laterFilters().isEmpty()
+                && scope.context.transaction.getReader().hasSnapshotIsolation();
+    }
+
+    private CompletableFuture<List<Page<Object>>> readUncached(List<ElementId> ids, AdjacencyQuery query) {
+        return registersFilters()
+                ? adjacency.readCandidates(ids, query, node.laterFilters())
+                : adjacency.readUncached(ids, query);
     }
 
     private Operator openLists(
@@ -215,12 +220,11 @@ final class ExpandStep implements WindowOperator.Step {
                     ? deriveQuery(query, null, null, AdjacencyQuery.NO_LIMIT)
                     : deriveQuery(query, filter, query.order(), query.limit());
             List<ElementId> rowIds = rows.stream().map(ids::get).toList();
-            reads.add(addTies(rowIds, bounded, adjacency.readUncached(rowIds, bounded))
-                    .thenAccept(loaded -> {
-                        for (int index = 0; index < rows.size(); index++) {
-                            pages.set(rows.get(index), loaded.get(index));
-                        }
-                    }));
+            reads.add(addTies(rowIds, bounded, readUncached(rowIds, bounded)).thenAccept(loaded -> {
+                for (int index = 0; index < rows.size(); index++) {
+                    pages.set(rows.get(index), loaded.get(index));
+                }
+            }));
         });
         return Futures.collectAll(reads).thenApply(_ -> pages);
     }
@@ -239,8 +243,7 @@ final class ExpandStep implements WindowOperator.Step {
                         pages.get(index),
                         order.key(),
                         query.limit(),
-                        filter -> adjacency
-                                .readUncached(List.of(id), deriveQuery(query, filter, null, AdjacencyQuery.NO_LIMIT))
+                        filter -> readUncached(List.of(id), deriveQuery(query, filter, null, AdjacencyQuery.NO_LIMIT))
                                 .thenApply(List::getFirst)));
             }
             return completed;

@@ -1,53 +1,174 @@
 package io.stratagraph.front.plan;
 
-import io.stratagraph.front.plan.value.EvaluationException;
+import io.stratagraph.front.plan.value.Reduction;
+import io.stratagraph.front.transaction.EdgeTest;
 import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.PropertyFilter;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** The filter {@code nodes} after a read of edges. The test is false only if the edge's own label and properties make it fail one. */
-public record EdgeFilters(List<PlanNode> nodes) implements Predicate<EdgeRecord> {
-    public static final EdgeFilters NONE = new EdgeFilters(List.of());
+/** The {@code nodes} after a read of edges, evaluated on one edge, its neighbor and their property values without any read. */
+public record EdgeFilters(List<PlanNode> nodes, boolean isPartial) implements EdgeTest {
+    public static final EdgeFilters NONE = new EdgeFilters(List.of(), false);
 
-    /** Returns the test for those of {@code run} that can reject an edge by itself. */
-    public static EdgeFilters of(List<PlanNode> run) {
-        return new EdgeFilters(run.stream().filter(EdgeFilters::testsElement).toList());
+    /** The position of a traverser at a vertex whose record is not known. */
+    private static final Object UNKNOWN_VERTEX = new Object();
+
+    /**
+     * Returns the test for {@code steps}, which follow a read of edges to the end of its plan.
+     *
+     * @param mayParentTest whether a step after that plan may test its results
+     */
+    public static EdgeFilters of(List<PlanNode> steps, boolean mayParentTest) {
+        List<PlanNode> nodes = new ArrayList<>();
+        int index = 0;
+        for (; index < steps.size() && isEvaluable(steps.get(index)); index++) {
+            if (!ignoresContent(steps.get(index))) {
+                nodes.add(steps.get(index));
+            }
+        }
+        while (!nodes.isEmpty() && !(nodes.getLast() instanceof PlanNode.Filter)) {
+            nodes.removeLast();
+        }
+        for (PlanNode node : steps.subList(index, steps.size())) {
+            if (node instanceof PlanNode.Reduce reduce && reduce.reduction() != Reduction.FOLD) {
+                return new EdgeFilters(nodes, false);
+            }
+            if (Plans.containsNode(node, EdgeFilters::isTest)) {
+                return new EdgeFilters(nodes, true);
+            }
+        }
+        return new EdgeFilters(nodes, mayParentTest);
+    }
+
+    private static boolean isEvaluable(PlanNode node) {
+        return (node instanceof PlanNode.Filter || isMove(node) || ignoresContent(node)) && !Plans.containsWrite(node);
+    }
+
+    private static boolean isMove(PlanNode node) {
+        return node instanceof PlanNode.Endpoint
+                || node instanceof PlanNode.Identify
+                || (node instanceof PlanNode.ReadProperties read && read.readsOneValue());
+    }
+
+    /** Such a step selects rows by their position, at which an added edge may come. */
+    private static boolean ignoresContent(PlanNode node) {
+        return node instanceof PlanNode.Label
+                || node instanceof PlanNode.Sort
+                || node instanceof PlanNode.Range
+                || node instanceof PlanNode.Tail
+                || node instanceof PlanNode.Dedup
+                || node instanceof PlanNode.MergeRows;
+    }
+
+    /** The test for the existence of a vertex has an empty filter. */
+    private static boolean isTest(PlanNode node) {
+        return node instanceof PlanNode.Has has
+                ? !has.filter().isEmpty()
+                : (node instanceof PlanNode.Filter && !(node instanceof PlanNode.Load))
+                        || (node instanceof PlanNode.Branch branch && branch.selector() != null);
+    }
+
+    public boolean isEmpty() {
+        return nodes.isEmpty() && !isPartial;
     }
 
     @Override
-    public boolean test(EdgeRecord edge) {
+    public List<PropertyFilter> listRequiredFilters() {
+        return nodes.stream()
+                .takeWhile(PlanNode.Filter.class::isInstance)
+                .filter(PlanNode.Has.class::isInstance)
+                .flatMap(node -> ((PlanNode.Has) node).filter().filters().stream())
+                .toList();
+    }
+
+    @Override
+    public Verdict testEdge(EdgeRecord edge, @Nullable VertexRecord neighbor) {
         try {
-            return testRun(nodes, edge, true);
-        } catch (EvaluationException _) {
-            return true;
+            return testSteps(nodes, edge, neighbor);
+        } catch (RuntimeException _) {
+            return Verdict.UNKNOWN;
         }
     }
 
-    private static boolean testsElement(PlanNode node) {
-        return node instanceof PlanNode.Has
-                || (node instanceof PlanNode.Exists exists
-                        && exists.children().stream().anyMatch(EdgeFilters::hasOnlyFilters));
+    /** Returns whether {@code steps} have a result for a traverser at {@code position}. */
+    private static Verdict testSteps(List<PlanNode> steps, Object position, @Nullable VertexRecord neighbor) {
+        Verdict verdict = Verdict.PASSES;
+        for (int index = 0; index < steps.size(); index++) {
+            PlanNode node = steps.get(index);
+            if (isMove(node)) {
+                List<Object> successors = findSuccessors(node, position, neighbor);
+                List<PlanNode> rest = steps.subList(index + 1, steps.size());
+                return verdict.and(
+                        successors == null
+                                ? Verdict.UNKNOWN
+                                : successors.stream()
+                                        .map(successor -> testSteps(rest, successor, neighbor))
+                                        .reduce(Verdict.FAILS, Verdict::or));
+            }
+            verdict = verdict.and(testFilter(node, position, neighbor));
+        }
+        return verdict;
     }
 
-    /** A later step such as {@code count()} can have a result although a filter failed. */
-    private static boolean hasOnlyFilters(List<PlanNode> run) {
-        return run.stream().allMatch(PlanNode.Filter.class::isInstance);
+    /** Returns null if the results of {@code move} are not known. */
+    private static @Nullable List<Object> findSuccessors(
+            PlanNode move, Object position, @Nullable VertexRecord neighbor) {
+        if (move instanceof PlanNode.Endpoint endpoint && position instanceof EdgeRecord edge) {
+            return List.of(
+                    neighbor != null
+                                    && (endpoint.end() == null
+                                            || edge.key()
+                                                    .getVertex(endpoint.end())
+                                                    .equals(neighbor.id()))
+                            ? neighbor
+                            : UNKNOWN_VERTEX);
+        }
+        if (move instanceof PlanNode.ReadProperties read && position instanceof EdgeRecord edge) {
+            Object value = edge.properties().get(read.keys().getFirst());
+            return value == null ? List.of() : List.of(value);
+        }
+        if (move instanceof PlanNode.ReadProperties read && position instanceof VertexRecord vertex) {
+            return vertex.getValues(read.keys().getFirst()).stream()
+                    .map(PropertyValue::value)
+                    .toList();
+        }
+        return move instanceof PlanNode.Identify && position instanceof VertexRecord vertex
+                ? List.of(vertex.id().toValue())
+                : null;
     }
 
-    /** {@code unknownResult} stands for each condition that depends on more than the edge's label and properties. */
-    private static boolean testRun(List<PlanNode> run, EdgeRecord edge, boolean unknownResult) {
-        return hasOnlyFilters(run) ? run.stream().allMatch(node -> testNode(node, edge, unknownResult)) : unknownResult;
-    }
-
-    private static boolean testNode(PlanNode node, EdgeRecord edge, boolean unknownResult) {
+    private static Verdict testFilter(PlanNode node, Object position, @Nullable VertexRecord neighbor) {
+        boolean isValue = !(position instanceof EdgeRecord
+                || position instanceof VertexRecord
+                || UNKNOWN_VERTEX.equals(position));
         return switch (node) {
-            case PlanNode.Has has ->
-                has.filter().testEdge(edge) && (unknownResult || !has.filter().testsIds());
-            case PlanNode.Exists exists ->
-                exists.isNegated()
-                        != exists.children().stream()
-                                .anyMatch(child -> testRun(child, edge, unknownResult != exists.isNegated()));
-            default -> unknownResult;
+            case PlanNode.Has has
+            when position instanceof EdgeRecord edge ->
+                Verdict.of(has.filter().testEdge(edge)).and(has.filter().testsIds() ? Verdict.UNKNOWN : Verdict.PASSES);
+            case PlanNode.Has has
+            when position instanceof VertexRecord vertex ->
+                Verdict.of(has.filter().testVertex(vertex));
+            case PlanNode.Test test when isValue -> Verdict.of(test.predicate().test(position));
+            case PlanNode.Exists exists
+            when !exists.children().isEmpty() -> {
+                Verdict verdict = exists.children().stream()
+                        .map(child -> testCondition(child, position, neighbor))
+                        .reduce(Verdict.FAILS, Verdict::or);
+                yield exists.isNegated() ? verdict.negate() : verdict;
+            }
+            case PlanNode.Load _ -> Verdict.PASSES;
+            default -> Verdict.UNKNOWN;
         };
+    }
+
+    /** A step such as {@code count()} can have a result although an earlier filter failed. */
+    private static Verdict testCondition(List<PlanNode> steps, Object position, @Nullable VertexRecord neighbor) {
+        return steps.stream().allMatch(node -> node instanceof PlanNode.Filter || isMove(node))
+                ? testSteps(steps, position, neighbor)
+                : Verdict.UNKNOWN;
     }
 }

@@ -106,10 +106,18 @@ public record ElementFilter(
     }
 
     public boolean testId(Element element) {
-        if (!testsIds()) {
-            return true;
-        }
-        Object id = element.id();
+        return !testsIds() || testIdValue(element.id());
+    }
+
+    /** Evaluates everything on {@code vertex}. */
+    boolean testVertex(VertexRecord vertex) {
+        return (labels.isEmpty() || labels.contains(vertex.label()))
+                && filters.stream().allMatch(filter -> filter.test(vertex))
+                && testKeys(vertex)
+                && testIdValue(vertex.id().toValue());
+    }
+
+    private boolean testIdValue(Object id) {
         for (P<Object> predicate : idTests) {
             if (!testSafely(predicate, id)) {
                 return false;

@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,18 +79,19 @@ public final class GraphReader {
      * Like {@link #readEdges}, for a caller that applies the order and the limit again: with a limit above {@link
      * #MAX_STORAGE_SORT_LIMIT}, it may ignore both.
      */
-    public CompletableFuture<List<Page<EdgeRecord>>> readEdgeCandidates(List<ElementId> ids, AdjacencyQuery query) {
-        return readEdges(ids, removeCostlySort(query));
+    public CompletableFuture<List<Page<EdgeRecord>>> readEdgeCandidates(
+            List<ElementId> ids, AdjacencyQuery query, EdgeTest laterFilters) {
+        return readEdges(ids, removeCostlySort(query), laterFilters);
     }
 
     /** Returns the first page of edges at each vertex. The output of {@code query} must be {@code EDGES}. */
     public CompletableFuture<List<Page<EdgeRecord>>> readEdges(List<ElementId> ids, AdjacencyQuery query) {
-        return readEdges(ids, query, ReadSet.NO_FILTERS);
+        return readEdges(ids, query, EdgeTest.NONE);
     }
 
     /** Like the other overload, for a caller that discards the edges that fail {@code laterFilters}. */
-    public CompletableFuture<List<Page<EdgeRecord>>> readEdges(
-            List<ElementId> ids, AdjacencyQuery query, Predicate<EdgeRecord> laterFilters) {
+    private CompletableFuture<List<Page<EdgeRecord>>> readEdges(
+            List<ElementId> ids, AdjacencyQuery query, EdgeTest laterFilters) {
         if (state == null) {
             return snapshot.readEdges(ids, query);
         }
@@ -105,11 +105,17 @@ public final class GraphReader {
 
     /** Returns the first page of neighbors of each vertex. The output of {@code query} must be {@code NEIGHBORS}. */
     public CompletableFuture<List<Page<ElementId>>> readNeighbors(List<ElementId> ids, AdjacencyQuery query) {
+        return readNeighbors(ids, query, EdgeTest.NONE);
+    }
+
+    /** Like the other overload, for a caller that discards the neighbors whose edges fail {@code laterFilters}. */
+    public CompletableFuture<List<Page<ElementId>>> readNeighbors(
+            List<ElementId> ids, AdjacencyQuery query, EdgeTest laterFilters) {
         if (state == null) {
             return snapshot.readAdjacency(ids, query, AdjacencyPage::neighbors);
         }
         Direction otherEnd = query.direction().getOpposite();
-        return readEdges(ids, query)
+        return readEdges(ids, query, laterFilters)
                 .thenApply(pages -> pages.stream()
                         .map(page -> page.mapPages(edges -> edges.stream()
                                 .map(edge -> edge.key().getVertex(otherEnd))
@@ -133,7 +139,7 @@ public final class GraphReader {
                 ? result
                 : result.thenApply(counts -> {
                     for (int index = 0; index < counts.length; index++) {
-                        readSet.addListRead(ids.get(index), query, ReadSet.NO_FILTERS, null, counts[index] == 0);
+                        readSet.addListRead(ids.get(index), query, EdgeTest.NONE, null, counts[index] == 0, List.of());
                     }
                     return counts;
                 });

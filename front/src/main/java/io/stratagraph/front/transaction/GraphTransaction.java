@@ -74,10 +74,17 @@ public final class GraphTransaction {
         }
     }
 
-    /** Like {@link #registerRead}, for the result of {@code query} at {@code vertex}. {@code isEmpty} is false if it is known to have an edge. */
-    public void registerListRead(ElementId vertex, AdjacencyQuery query, boolean isEmpty) {
+    /**
+     * Like {@link #registerRead}, for the result of {@code query} at {@code vertex}.
+     *
+     * @param laterFilters the caller discards the edges that fail it
+     * @param isEmpty false if the result is known to have an edge
+     * @param edges those of the result that the caller has
+     */
+    public void registerListRead(
+            ElementId vertex, AdjacencyQuery query, EdgeTest laterFilters, boolean isEmpty, List<EdgeRecord> edges) {
         if (state != null) {
-            state.reads().addListRead(vertex, query, ReadSet.NO_FILTERS, null, isEmpty);
+            state.reads().addListRead(vertex, query, laterFilters, null, isEmpty, edges);
         }
     }
 

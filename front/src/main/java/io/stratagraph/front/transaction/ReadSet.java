@@ -24,7 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,12 +38,11 @@ final class ReadSet {
 
     private static final Set<Operator> INEQUALITIES = Set.of(Operator.LT, Operator.LTE, Operator.GT, Operator.GTE);
 
-    static final Predicate<EdgeRecord> NO_FILTERS = _ -> true;
-
     /** The filters of one read of edges: those of storage, and those of the front server. */
-    private record ListFilters(List<PropertyFilter> filters, Predicate<EdgeRecord> laterFilters) {
+    private record ListFilters(List<PropertyFilter> filters, EdgeTest laterFilters) {
         boolean testEdge(EdgeRecord edge) {
-            return filters.stream().allMatch(filter -> filter.test(edge)) && laterFilters.test(edge);
+            return filters.stream().allMatch(filter -> filter.test(edge))
+                    && laterFilters.testEdge(edge, null) != EdgeTest.Verdict.FAILS;
         }
     }
 
@@ -62,6 +61,9 @@ final class ReadSet {
 
     /** The filters of the queries behind each of the {@link #snapshotReads} of edges, whose bounds may accept more edges. */
     private final Map<ReadCondition, List<ListFilters>> snapshotFilters = new HashMap<>();
+
+    /** Null until the first one. */
+    private @Nullable WindowReads windowReads;
 
     /** The vertices of which a query has read all properties, with the strictest isolation of those reads. */
     private final Map<ElementId, Isolation> wholeReads = new HashMap<>();
@@ -149,7 +151,10 @@ final class ReadSet {
     }
 
     int getConditionCount() {
-        return conditions.size() + snapshotReads.size() + searches.getCount();
+        return conditions.size()
+                + snapshotReads.size()
+                + searches.getCount()
+                + (windowReads == null ? 0 : windowReads.getCount());
     }
 
     /** Adds what {@code query} tests and returns at {@code vertex}, except what the transaction wrote itself. */
@@ -183,20 +188,34 @@ final class ReadSet {
      * @param laterFilters the caller discards the edges that fail it
      * @param lastEdge the edge with which the result reached the limit, or null
      * @param isEmpty false if the result is known to have an edge
+     * @param edges those of the result that the caller has
      */
     void addListRead(
             ElementId vertex,
             AdjacencyQuery query,
-            Predicate<EdgeRecord> laterFilters,
+            EdgeTest laterFilters,
             @Nullable EdgeRecord lastEdge,
-            boolean isEmpty) {
+            boolean isEmpty,
+            List<EdgeRecord> edges) {
         if (isolation == Isolation.SNAPSHOT && (isEdgeUpsert || mayPrecedeAddition(query, isEmpty))) {
             ListFilters filters = new ListFilters(query.filters(), laterFilters);
             query.forEachReadCondition(vertex, lastEdge, read -> addSnapshotListRead(read, filters));
             checkConditionCount();
         } else {
             query.forEachReadCondition(vertex, lastEdge, this::addQueryRead);
+            if (isolation == Isolation.SNAPSHOT && query.neighbor() == null) {
+                windowReads = windowReads == null ? new WindowReads(writes) : windowReads;
+                windowReads.addRead(vertex, query, laterFilters, lastEdge, isEmpty, edges);
+                checkConditionCount();
+            }
         }
+    }
+
+    /** Adds the conditions of the {@link WindowReads}, once the writes are complete. */
+    CompletableFuture<Void> planWindowConditions(SnapshotCache cache) {
+        return windowReads == null
+                ? CompletableFuture.completedFuture(null)
+                : windowReads.planConditions(cache, this::addCondition);
     }
 
     private void addSnapshotListRead(ReadCondition read, ListFilters filters) {
@@ -204,7 +223,7 @@ final class ReadSet {
         List<ListFilters> filterLists = snapshotFilters.computeIfAbsent(read, _ -> new ArrayList<>(1));
         if (filterLists.size() <= MAX_FILTER_LIST_COUNT && !filterLists.contains(filters)) {
             filterLists.add(
-                    filterLists.size() < MAX_FILTER_LIST_COUNT ? filters : new ListFilters(List.of(), NO_FILTERS));
+                    filterLists.size() < MAX_FILTER_LIST_COUNT ? filters : new ListFilters(List.of(), EdgeTest.NONE));
         }
     }
 
@@ -222,12 +241,11 @@ final class ReadSet {
     }
 
     /** Adds what the query's {@code result} at {@code vertex} depends on. No edge after a reached limit can change it. */
-    void addEdgesRead(
-            ElementId vertex, AdjacencyQuery query, Predicate<EdgeRecord> laterFilters, Page<EdgeRecord> result) {
+    void addEdgesRead(ElementId vertex, AdjacencyQuery query, EdgeTest laterFilters, Page<EdgeRecord> result) {
         List<EdgeRecord> edges = result.items();
         // The transaction may have changed the order value of an edge after storage selected it.
         boolean endsAtLimit = !edges.isEmpty() && edges.size() >= query.limit() && !isReplaced(edges.getLast());
-        addListRead(vertex, query, laterFilters, endsAtLimit ? edges.getLast() : null, edges.isEmpty());
+        addListRead(vertex, query, laterFilters, endsAtLimit ? edges.getLast() : null, edges.isEmpty(), edges);
     }
 
     /** Returns the condition that covers the half of {@code edge} in {@code direction}, and its parallel edges. */

@@ -2,6 +2,7 @@ package io.stratagraph.verification.gremlin;
 
 import static io.stratagraph.verification.gremlin.DriverErrors.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.stratagraph.front.query.Query;
 import io.stratagraph.verification.cluster.TestCluster;
@@ -171,6 +172,88 @@ class ConcurrentUpsertTest {
         }
 
         assertThat(g.V("payer" + value).outE("paid").count().next()).isEqualTo(bothCommit ? 3 : 2);
+    }
+
+    /**
+     * Each transaction reads a window that has an older edge to 'a', and adds an edge in a later request. The second edge leads to the
+     * same payee as the first, or to another one.
+     */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            NEWEST.has('reference', 'r1')                                              | false | false
+            NEWEST.has('reference', containing('r'))                                   | false | false
+            NEWEST.has('amount', gt(10))                                               | false | false
+            NEWEST.not(hasNot('reference'))                                            | false | false
+            outE('paid').order().by('amount').limit(1)                                 | false | false
+            outE('paid').order().by('amount').limit(10)                                | false | true
+            RECENT.where(values('reference').is('r1'))                                 | false | false
+            RECENT.values('reference').is(startingWith('r')).count()                   | false | false
+            NEWEST.inV().has('kind', containing('payee'))                              | false | true
+            NEWEST.inV().hasId(neq('a'))                                               | false | true
+            RECENT.where(inV().hasLabel('payee')).count()                              | false | true
+            RECENT.has('reference', regex('^r'))                                       | false | true
+            RECENT.values('time').fold().any(gt(1))                                    | false | true
+            local(NEWEST).has('reference', 'r1')                                       | false | true
+            NEWEST.where(math('_ * 2').by('amount').is(100))                           | false | true
+            NEWEST.has('amount', gt(1000))                                             | true  | true
+            NEWEST.has('time', gt(0)).count()                                          | true  | true
+            NEWEST.values('time').sum()                                                | true  | true
+            NEWEST.values('time')                                                      | true  | true
+            RECENT.count()                                                             | true  | true
+            RECENT.inV().has('flagged', true)                                          | true  | true
+            NEWEST.where(otherV().values('kind').is('mule'))                           | true  | true
+            outE('paid').has('reference', containing('fraud'))                         | true  | true
+            outE('paid').or(has('disputed'), has('amount', outside(1, 1000)))          | true  | true
+            outE('paid').not(has('reference', 'r1'))                                   | true  | true
+            """)
+    void validatesAWindowThatAnEarlierRequestRead(
+            String read, boolean commitsToSamePayee, boolean commitsToOtherPayee) {
+        for (String source : List.of("g", "g.withSideEffect('unused', 0)")) {
+            assertThat(tryCommitSecondPayment(source, read, "first")).as(source).isEqualTo(commitsToSamePayee);
+            assertThat(tryCommitSecondPayment(source, read, "second"))
+                    .as(source)
+                    .isEqualTo(commitsToOtherPayee);
+        }
+    }
+
+    private boolean tryCommitSecondPayment(String source, String read, String secondPayee) {
+        int value = NEXT_VALUE.getAndIncrement();
+        String payer = "payer" + value;
+        g.addV()
+                .property(T.id, payer)
+                .addE("paid")
+                .to(__.V("a"))
+                .property("time", 1)
+                .iterate();
+        for (String payee : List.of("first", "second")) {
+            g.addV("payee")
+                    .property(T.id, payee + value)
+                    .property("kind", "payee")
+                    .iterate();
+        }
+        String script = "%s.V('%s').%s"
+                .formatted(source, payer, read)
+                .replace("NEWEST", "outE('paid').order().by('time', desc).limit(10)")
+                .replace("RECENT", "outE('paid').has('time', gte(0))");
+        Iterator<String> payees = List.of("first", secondPayee).iterator();
+        List<Transaction> transactions = runTwoTransactions(inside -> {
+            GraphTraversalSource snapshot = inside.with("isolation", "snapshot");
+            JavaTranslator.of(snapshot)
+                    .translate(Query.parseTraversal(script, Map.of()))
+                    .toList();
+            snapshot.V(payer)
+                    .addE("paid")
+                    .to(__.V(payees.next() + value))
+                    .property(Map.of("time", 2, "amount", 50, "reference", "r1"))
+                    .iterate();
+        });
+        transactions.getFirst().commit();
+        Throwable error = catchThrowable(transactions.getLast()::commit);
+        if (error != null) {
+            assertThat(error).hasStackTraceContaining("RETRYABLE");
+        }
+        assertThat(g.V(payer).outE().count().next()).isEqualTo(error == null ? 3 : 2);
+        return error == null;
     }
 
     @Test

@@ -1,17 +1,12 @@
 package io.stratagraph.verification.gremlin;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.verification.cluster.TestCluster;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
-import org.apache.tinkerpop.gremlin.process.traversal.TextP;
-import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
-import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
-import org.apache.tinkerpop.gremlin.structure.Transaction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -71,35 +66,5 @@ class KnownQueryIssuesTest {
         assertThat(cluster.connect(0).V("EUR", "USD").properties().id().toList())
                 .hasSize(2)
                 .doesNotHaveDuplicates();
-    }
-
-    /** The loop has 2^40 paths, and none reaches the write. {@code withSideEffect()} selects the fallback. */
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void mergesThePathsOfALoopWithASkipBeforeAWrite() throws Exception {
-        http.query("g.addV().property(id, 'cycle').as('v').addE('e').to('v').outV().addE('e').to('v').count()");
-
-        assertThat(http.query("g.with('evaluationTimeout', 2000).withSideEffect('unused', 0).V('cycle')"
-                        + ".repeat(union(out(), out()).skip(1)).times(20).hasId('other').property('visit', 1).count()"))
-                .hasToString("[0]");
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void commitsASnapshotWriteOnTheFallbackWhoseEdgeFailsItsCheck() throws Exception {
-        http.query("g.addV().property(id, 'seller').addV().property(id, 'buyer').count()");
-        Transaction transaction = cluster.connect(0).tx();
-        GraphTraversalSource g = transaction.begin();
-        g.with("isolation", "snapshot")
-                .withSideEffect("unused", 0)
-                .V("seller")
-                .not(__.inE("paid").has("status", TextP.containing("fraud")))
-                .addE("paid")
-                .from(__.V("buyer"))
-                .property("status", "ok")
-                .iterate();
-        http.query("g.V('buyer').addE('paid').to(V('seller')).property('status', 'ok').count()");
-
-        assertThatCode(transaction::commit).doesNotThrowAnyException();
     }
 }

@@ -66,19 +66,32 @@ class SnapshotEdgeCheckTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void refusesTheSecondUpsertWhoseWindowWasReadByAnEarlierRequest() {
-        List<String> requests = List.of(
-                "inE('paid').order().by('time', desc).limit(10).has('reference', 'r')",
-                "addE('paid').from(V(1)).property('time', 5).property('reference', 'r')");
-        List<GraphTransaction> upserts = List.of(runner.front.beginTransaction(), runner.front.beginTransaction());
-        for (GraphTransaction upsert : upserts) {
-            upsert.setIsolation(Isolation.SNAPSHOT);
-            for (String steps : requests) {
-                runner.front.run(() -> runner.startScript(upsert, "g.with('isolation', 'snapshot').V(0)." + steps));
-            }
-        }
+        assertThat(commitTwoUpserts("has('reference', 'r')", 1)).containsExactly(true, false);
+    }
 
-        assertThat(upserts.stream().map(runner.front::tryCommit)).containsExactly(true, false);
+    /** The test is in the client, and the payers differ. The server gets the same requests as from two checks of recent payments. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void refusesTheSecondUpsertWhoseClientTestsTheWindow() {
+        runner.commitWrites(transaction -> transaction.addEdge(ScriptRunner.createEdge(2, 0, 4)));
+
+        assertThat(commitTwoUpserts("values('reference')", 2)).containsExactly(true, false);
+    }
+
+    private List<Boolean> commitTwoUpserts(String test, long secondPayerId) {
+        List<GraphTransaction> upserts = List.of(startUpsert(test, 1), startUpsert(test, secondPayerId));
+        return upserts.stream().map(runner.front::tryCommit).toList();
+    }
+
+    private GraphTransaction startUpsert(String test, long payerId) {
+        GraphTransaction upsert = runner.front.beginTransaction();
+        upsert.setIsolation(Isolation.SNAPSHOT);
+        for (String steps : List.of(
+                "inE('paid').order().by('time', desc).limit(10)." + test,
+                "addE('paid').from(V(%d)).property('time', 5).property('reference', 'r')".formatted(payerId))) {
+            runner.front.run(() -> runner.startScript(upsert, "g.with('isolation', 'snapshot').V(0)." + steps));
+        }
+        return upsert;
     }
 }

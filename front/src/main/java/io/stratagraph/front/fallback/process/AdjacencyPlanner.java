@@ -20,6 +20,7 @@ import io.stratagraph.front.plan.rewrite.PushdownRules;
 import io.stratagraph.front.plan.value.PropertyView;
 import io.stratagraph.front.plan.value.Reduction;
 import io.stratagraph.front.query.TieBreaker;
+import io.stratagraph.front.transaction.EdgeTest;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.AdjacencyQuery.Output;
@@ -54,7 +55,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AdjacencyPlanner {
     /** Stands for a filter that no rule can take over. */
-    private static final PlanNode OPAQUE_FILTER = new Exists(List.of(), true);
+    static final PlanNode OPAQUE_FILTER = new Exists(List.of(), true);
     /** With whole paths, no rule replaces an edge by its endpoint. */
     private static final PlanRewriter QUERY = new PlanRewriter(PathMode.FULL, false, false, false);
 
@@ -93,6 +94,7 @@ final class AdjacencyPlanner {
         if (mayCount && consumer instanceof CountGlobalStep) {
             plan.add(new Reduce(Reduction.COUNT));
         }
+        EdgeTest laterFilters = step.returnsEdge() ? EdgeFilterTranslator.translateLaterSteps(step) : EdgeTest.NONE;
         PushdownRules.pushDown(plan, new PlanUsage(false, false, PlanNode.UNBOUNDED, null), QUERY);
         Expand expand = (Expand) plan.getFirst();
         while (expand.getQuery().output() == Output.COUNT
@@ -101,7 +103,7 @@ final class AdjacencyPlanner {
             step.getTraversal().removeStep(step.getNextStep());
         }
         return new AdjacencyRequest(
-                expand.queries().stream().map(AdjacencyPlanner::widenPairLookup).toList(), findGuard());
+                expand.queries().stream().map(AdjacencyPlanner::widenPairLookup).toList(), findGuard(), laterFilters);
     }
 
     /** One pair has few edges, and unfiltered look-ups of a pair share their cache entry. */
@@ -159,15 +161,21 @@ final class AdjacencyPlanner {
 
     /** Like {@link #addRun} for the selection after {@code first}, if that moves from an edge to one of its vertices. */
     private Step<?, ?> addEndpointRun(Step<?, ?> first, List<PlanNode> plan) {
-        if (first instanceof EdgeOtherVertexStep) {
-            plan.add(new Endpoint(null));
-        } else if (first instanceof EdgeVertexStep endpoint && endpoint.getDirection() != Direction.BOTH) {
-            plan.add(new Endpoint(io.stratagraph.model.graph.Direction.valueOf(
-                    endpoint.getDirection().name())));
-        } else {
+        Endpoint endpoint = findEndpoint(first);
+        if (endpoint == null) {
             return first;
         }
+        plan.add(endpoint);
         return addRun(first.getNextStep(), plan);
+    }
+
+    /** Returns the node of {@code move} if that goes from an edge to one of its vertices. */
+    static @Nullable Endpoint findEndpoint(Step<?, ?> move) {
+        if (move instanceof EdgeVertexStep endpoint && endpoint.getDirection() != Direction.BOTH) {
+            return new Endpoint(io.stratagraph.model.graph.Direction.valueOf(
+                    endpoint.getDirection().name()));
+        }
+        return move instanceof EdgeOtherVertexStep ? new Endpoint(null) : null;
     }
 
     /** Returns the conditions just before the step; at the start of a loop, those at the end of its body. */

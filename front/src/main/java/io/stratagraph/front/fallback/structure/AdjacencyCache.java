@@ -1,6 +1,7 @@
 package io.stratagraph.front.fallback.structure;
 
 import io.stratagraph.front.read.Page;
+import io.stratagraph.front.transaction.EdgeTest;
 import io.stratagraph.front.transaction.GraphReader;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Direction;
@@ -180,7 +181,12 @@ final class AdjacencyCache {
         Object result = cached != null ? cached : loadWithCohort(vertex, query, request);
         if (!bridge.isReadOnly()) {
             boolean isEmpty = result instanceof CachedPage<?> firstPage ? firstPage.isEmpty() : result.equals(0L);
-            bridge.enqueue(transaction -> transaction.registerListRead(id, query, isEmpty));
+            @SuppressWarnings("unchecked")
+            List<EdgeRecord> edges = query.output() == AdjacencyQuery.Output.EDGES
+                    ? ((CachedPage<EdgeRecord>) result).getItems()
+                    : List.of();
+            bridge.enqueue(
+                    transaction -> transaction.registerListRead(id, query, request.laterFilters(), isEmpty, edges));
         }
         return result;
     }
@@ -222,7 +228,7 @@ final class AdjacencyCache {
                 reader.countEdges(ids, query)
                         .thenApply(counts -> Arrays.stream(counts).boxed().toList());
             case NEIGHBORS -> reader.readNeighbors(ids, query).thenApply(pages -> pages);
-            case EDGES -> reader.readEdgeCandidates(ids, query).thenApply(pages -> pages);
+            case EDGES -> reader.readEdgeCandidates(ids, query, EdgeTest.NONE).thenApply(pages -> pages);
         };
     }
 }

@@ -1,5 +1,6 @@
 package io.stratagraph.front.fallback.structure;
 
+import io.stratagraph.front.transaction.EdgeTest;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.VertexQuery;
@@ -13,9 +14,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param queries one per stored direction and otherwise equal; none if no label can match
  * @param guard a condition that every vertex reaching the step has passed; there is no read-ahead for the others
+ * @param laterFilters what the later steps require of the edges
  */
 public record AdjacencyRequest(
-        List<AdjacencyQuery> queries, @Nullable VertexQuery guard) {
+        List<AdjacencyQuery> queries, @Nullable VertexQuery guard, EdgeTest laterFilters) {
 
     /** Returns the unrestricted request for the direction and labels of a TinkerPop step. */
     public static AdjacencyRequest of(
@@ -25,7 +27,7 @@ public record AdjacencyRequest(
         List<String> distinctLabels =
                 Arrays.stream(labels).filter(Objects::nonNull).distinct().toList();
         if (labels.length > 0 && distinctLabels.isEmpty()) {
-            return new AdjacencyRequest(List.of(), null);
+            return new AdjacencyRequest(List.of(), null, EdgeTest.NONE);
         }
         List<Direction> halves = switch (direction) {
             case OUT -> List.of(Direction.OUT);
@@ -36,6 +38,7 @@ public record AdjacencyRequest(
                 halves.stream()
                         .map(half -> AdjacencyQuery.of(half, distinctLabels, AdjacencyQuery.NO_LIMIT, output))
                         .toList(),
-                null);
+                null,
+                EdgeTest.NONE);
     }
 }

@@ -2,6 +2,7 @@ package io.stratagraph.front.fallback.structure;
 
 import io.stratagraph.front.read.Page;
 import java.util.Iterator;
+import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
@@ -57,6 +58,10 @@ final class CachedPage<T> {
     /** Wraps a page that is iterated once. */
     static <T> CachedPage<T> create(TransactionGraph graph, Page<T> page, BiConsumer<Cohort, T> addMembers) {
         return new CachedPage<>(graph, page, addMembers, _ -> false, new Cohort());
+    }
+
+    List<T> getItems() {
+        return page.items();
     }
 
     boolean isEmpty() {
