@@ -11,6 +11,6 @@ front server that kept its directory failed with "no confirmed leader" for good.
 once all of them have a map of the same cluster that does not expel it. One voter would not suffice: the others may be down with the later history.
 While a voter is missing, for example because it joined after the copies were made, the error names the file and the remedy.
 
-**Cost.** One call per voter and second until the first map arrives.
+**Cost.** One call per voter while no leader is found; see also [running nodes](bug-running-node-expels-restored-nodes.md).
 
 **Test.** `DataLossConsentTest.frontServerForgetsADecommissionOnceAllVotersHaveOlderDisks`.

@@ -72,7 +72,7 @@ public final class ClusterView implements AutoCloseable {
         this.timestamps = new TimestampClient(runtime, this);
         this.router = new PartitionRouter(runtime, this);
         this.selector = new ClusterSelector(runtime, config);
-        this.expelledNodes = new ExpelledNodes(runtime);
+        this.expelledNodes = new ExpelledNodes(runtime, this);
         this.readiness = new NodeReadiness(runtime.getLoop(), config);
         runtime.getRpc().getMembership().addRefusalListener(runtime.getLoop(), peer -> {
             if (!isReady()) {
@@ -355,7 +355,11 @@ public final class ClusterView implements AutoCloseable {
     }
 
     private void onReplicasAnnounced(List<NodeInfo> nodes) {
-        nodes.forEach(node -> expelledNodes.notifyIfExpelled(node.name(), node.address()));
+        if (nodes.stream().anyMatch(node -> isExpelled(node.name()))) {
+            expelledNodes.notifyExpelled(nodes.stream()
+                    .map(node -> new ExpelledNodes.Target(node.name(), node.address()))
+                    .toList());
+        }
         addReplicaHints(nodes);
     }
 
@@ -372,12 +376,14 @@ public final class ClusterView implements AutoCloseable {
         return expelledNodes.contains(nodeName);
     }
 
-    /** Returns a sentence for an error message if only the {@link ExpelledNodesFile} says that configured voters are expelled. */
+    /** Returns a sentence for an error message if no running voter has confirmed that configured voters are expelled. */
     String describeIgnoredVoters() {
         List<String> names = config.metadataVoters().keySet().stream()
                 .filter(this::isExpelled)
                 .toList();
-        return names.isEmpty() || map.isPlaced() || config.node().role() == NodeRole.STORAGE
+        return names.isEmpty()
+                        || (map.isPlaced() && !expelledNodes.hasDispute())
+                        || config.node().role() == NodeRole.STORAGE
                 ? ""
                 : " Node=%s ignores the decommissioned nodes=%s. Only if all storage disks were restored from copies older than that decommission: stop it, delete %sfiles/expelled-nodes in its data directory, and start it."
                         .formatted(config.name(), names, config.node().role() == NodeRole.FRONT ? "front/" : "");
@@ -385,7 +391,13 @@ public final class ClusterView implements AutoCloseable {
 
     /** An expelled node may lead a metadata partition that has lost the decommission, and so keep this view from a leader. */
     void notifyExpelledNodes() {
-        addresses.forEach(expelledNodes::notifyIfExpelled);
+        List<ExpelledNodes.Target> targets = new ArrayList<>();
+        addresses.forEach((name, address) -> targets.add(new ExpelledNodes.Target(name, address)));
+        expelledNodes.notifyExpelled(targets);
+    }
+
+    void onLeaderConfirmed() {
+        expelledNodes.clearDispute();
     }
 
     /** Adds nodes that are said to hold the metadata partition to those that are asked for a timestamp. */

@@ -2,31 +2,65 @@ package io.stratagraph.protocol.cluster;
 
 import io.stratagraph.model.ClusterId;
 import io.stratagraph.model.FeatureVersion;
+import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampRequest;
+import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.Rpc;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The nodes that the cluster has declared lost or removed. If they were a majority of the metadata partition and start again,
  * they elect a leader of the abandoned history. So nothing that they say is used, and they are told to exit.
+ *
+ * <p>A decommission is undone if all storage disks return to copies from before it. A front server or index node outlives that,
+ * so it compares its list with the stored maps of the remaining voters first.
  */
 final class ExpelledNodes {
-    /** The names apply only in {@code clusterId}, because a front server's directory may be reused for another cluster. */
-    record NameList(ClusterId clusterId, List<String> names) {
-        static final NameList EMPTY = new NameList(ClusterId.UNASSIGNED, List.of());
+    private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /**
+     * The names apply only in {@code clusterId}, because a front server's directory may be reused for another cluster.
+     *
+     * @param voters the replicas of the metadata partition that have the history in which the names are expelled
+     */
+    record NameList(ClusterId clusterId, List<String> names, List<NodeInfo> voters) {
+        static final NameList EMPTY = new NameList(ClusterId.UNASSIGNED, List.of(), List.of());
 
         static NameList of(ClusterMap map) {
             List<String> names = map.listExpelledNames();
-            return names.isEmpty() ? EMPTY : new NameList(map.clusterId(), names);
+            return names.isEmpty() ? EMPTY : new NameList(map.clusterId(), names, listVoters(map));
         }
     }
 
+    /** A process that may be the node {@code name}. */
+    record Target(String name, NodeAddress address) {}
+
     private final NodeRuntime runtime;
+    private final ClusterView view;
     private NameList list = NameList.EMPTY;
 
-    ExpelledNodes(NodeRuntime runtime) {
+    /** The names of {@code list} that no stored map expels, in the last comparison that any voter responded to. */
+    private List<String> disputedNames = List.of();
+
+    /** Whether all voters responded to that comparison. One that is silent or has no map may still have the later history. */
+    private boolean isDisputeUnanimous;
+
+    private boolean isComparing;
+
+    ExpelledNodes(NodeRuntime runtime, ClusterView view) {
         this.runtime = runtime;
+        this.view = view;
+    }
+
+    private static List<NodeInfo> listVoters(ClusterMap map) {
+        List<String> expelledNames = map.listExpelledNames();
+        return map.nodes().stream()
+                .filter(node -> map.metadata().replicas().contains(node.name()) && !expelledNames.contains(node.name()))
+                .toList();
     }
 
     void registerHandler(String ownName) {
@@ -40,20 +74,94 @@ final class ExpelledNodes {
 
     void update(NameList newList) {
         list = newList;
+        clearDispute();
+    }
+
+    /** A confirmed leader overrules the stored maps, which may merely have lagged behind its log. */
+    void clearDispute() {
+        disputedNames = List.of();
+    }
+
+    boolean hasDispute() {
+        return !disputedNames.isEmpty();
     }
 
     boolean contains(String name) {
         return list.names().contains(name)
-                && list.clusterId().equals(runtime.getRpc().getMembership().getClusterId());
+                && list.clusterId().equals(runtime.getRpc().getMembership().getClusterId())
+                && !(isDisputeUnanimous && disputedNames.contains(name));
     }
 
-    /** Tells the process at {@code address} to exit if it is the node {@code name}, and that is expelled. */
-    void notifyIfExpelled(String name, NodeAddress address) {
+    /** Tells those of {@code targets} that are expelled to exit, unless their decommission may have been undone. */
+    void notifyExpelled(List<Target> targets) {
+        if (view.getConfig().node().role() == NodeRole.STORAGE) {
+            targets.forEach(this::notifyIfExpelled);
+        } else if (!isComparing && !list.names().isEmpty()) {
+            isComparing = true;
+            NameList compared = list;
+            // Old disks have a leader only once all of their voters run, so the maps are fetched afterwards.
+            Futures.collectAll(targets.stream()
+                            .filter(target -> contains(target.name()))
+                            .map(this::fetchIsLeader)
+                            .toList())
+                    .thenAccept(leaderFlags -> Futures.collectAll(compared.voters().stream()
+                                    .map(this::fetchStoredMap)
+                                    .toList())
+                            .thenAccept(maps -> {
+                                isComparing = false;
+                                if (list.equals(compared)) {
+                                    applyStoredMaps(maps, targets, leaderFlags.contains(true));
+                                }
+                            }));
+        }
+    }
+
+    /** Without any map, only {@code targets} that have a leader must exit, since they could serve a new front server. */
+    private void applyStoredMaps(List<ClusterMap> responses, List<Target> targets, boolean hasExpelledLeader) {
+        List<ClusterMap> maps = responses.stream()
+                .filter(map -> map.isPlaced() && map.clusterId().equals(list.clusterId()))
+                .toList();
+        if (maps.isEmpty()) {
+            if (hasExpelledLeader) {
+                targets.forEach(this::notifyIfExpelled);
+            }
+            return;
+        }
+        disputedNames = list.names().stream()
+                .filter(name ->
+                        maps.stream().noneMatch(map -> map.listExpelledNames().contains(name)))
+                .toList();
+        isDisputeUnanimous = maps.size() == responses.size();
+        if (isDisputeUnanimous && hasDispute()) {
+            // A node gives no hints to a view whose map has a higher version than its own.
+            maps.forEach(map -> view.addReplicaHints(listVoters(map)));
+        }
+        targets.stream()
+                .filter(target -> !disputedNames.contains(target.name()))
+                .forEach(this::notifyIfExpelled);
+    }
+
+    private CompletableFuture<Boolean> fetchIsLeader(Target target) {
+        TimestampRequest request = new TimestampRequest(0, 0, Recovery.FIRST_EPOCH);
+        return runtime.getRpc()
+                .call(target.address(), MetadataProtocol.GET_TIMESTAMP, request, CALL_TIMEOUT_NANOS)
+                .handle((response, error) -> error == null && response.grant() != null);
+    }
+
+    @SuppressWarnings("NullAway") // null is the only value of Void.
+    private CompletableFuture<ClusterMap> fetchStoredMap(NodeInfo voter) {
+        NodeAddress address = Objects.requireNonNullElse(view.findAddress(voter.name()), voter.address());
+        return runtime.getRpc()
+                .call(address, RecoveryMethods.GET_STORED_MAP, null, CALL_TIMEOUT_NANOS)
+                .exceptionally(_ -> ClusterMap.EMPTY);
+    }
+
+    private void notifyIfExpelled(Target target) {
         Rpc rpc = runtime.getRpc();
-        if (contains(name)
+        if (contains(target.name())
                 && rpc.getMembership().getFormatGate().getAdmittedVersion()
                         >= FeatureVersion.SEARCH_VALIDATION.getNumber()) {
-            rpc.send(address, RecoveryMethods.EXPEL_NODE, name);
+            rpc.send(target.address(), RecoveryMethods.EXPEL_NODE, target.name());
         }
     }
 }

@@ -347,6 +347,7 @@ final class TimestampClient {
             accepted = true;
             outstandingNames.forEach(name -> lateCallCounts.merge(name, 1, Integer::sum));
             hasLastRoundFailed = false;
+            view.onLeaderConfirmed();
 
             lastRoundNanos = Math.min(loop.getNanos() - startNanos, MAX_ROUND_TIMEOUT_NANOS);
             if (!hasForwardedReply) {

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A partition whose majority is lost or empty is named to the operator, and resumes only with their consent. */
 @Tag("slow")
@@ -325,28 +324,63 @@ class DataLossConsentTest {
         assertThat(view.getMap().decommissions()).isEqualTo(decommissions);
     }
 
+    /** The two nodes and the front server have the same inputs as when a decommission has happened while the two were down. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void runningFrontServerStopsNoNodeOnceAllVotersHaveOlderDisks() {
-        startCluster(5);
-        cluster.startFront(cluster.simulation.addNode("front2"));
-        Map<String, SimulatedNode.DiskImage> oldDisks = new HashMap<>();
-        cluster.machines.forEach((name, machine) -> oldDisks.put(name, machine.captureDisk()));
-        cluster.decommission("storage1", "storage2");
-        cluster.waitUntilSettled();
-        cluster.machines.forEach((name, machine) -> {
-            machine.crash();
-            machine.restoreDisk(oldDisks.get(name));
-        });
-        cluster.simulation
-                .getNetwork()
-                .addInterceptor(message -> message.getMethod().id() == EXPEL_NODE_METHOD_ID
-                        && !message.getSource().getName().equals("front2"));
+    void restartedMajorityServesANewFrontServerWhileTheThirdVoterIsDown() {
+        startCluster(3);
+        List<String> names = List.of("storage1", "storage2");
+        names.forEach(name -> cluster.machines.get(name).kill());
+        crashNodes("storage3");
 
-        List.copyOf(cluster.machines.keySet()).forEach(cluster::startNode);
+        names.forEach(cluster::startNode);
+        ClusterView view = cluster.startFront(cluster.simulation.addNode("front2"));
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.simulation.await(view.getSnapshotTimestamp())).isPositive();
+    }
+
+    @Test
+    void runningFrontServerStopsADecommissionedMajorityWhileNoMemberRuns() {
+        startCluster(3);
+        List<String> lostNames = replaceKilledMajority();
+        crashNodes("storage3", "storage4", "storage5");
+
+        lostNames.forEach(cluster::startNode);
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(lostNames).noneMatch(name -> cluster.machines.get(name).isRunning());
+    }
+
+    @ParameterizedTest(name = "startIntervalSeconds={0}")
+    @ValueSource(ints = {0, 1, 3, 8})
+    void runningFrontServerStopsNoNodeOnceAllVotersHaveOlderDisks(int startIntervalSeconds) {
+        startCluster(5);
+        ClusterView view = cluster.startFront(cluster.simulation.addNode("front2"));
+        decommissionAndRestoreDisks();
+
+        for (String name : List.copyOf(cluster.machines.keySet())) {
+            cluster.startNode(name);
+            cluster.simulation.runFor(Duration.ofSeconds(startIntervalSeconds));
+        }
         cluster.simulation.runFor(Duration.ofSeconds(30));
 
         assertThat(cluster.machines.values()).allMatch(SimulatedNode::isRunning);
+        assertThat(List.of(view, cluster.view))
+                .allMatch(front -> front.hasLeaderContact()
+                        && front.getMap().decommissions().isEmpty());
+    }
+
+    @Test
+    void runningFrontServerNamesTheRemedyWhileAVoterMayHaveTheDecommission() {
+        startCluster(5);
+        decommissionAndRestoreDisks();
+
+        List.of("storage1", "storage2", "storage3", "storage4").forEach(cluster::startNode);
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThatThrownBy(() -> cluster.simulation.await(cluster.view.getTimestamp()))
+                .hasMessageContaining("ignores the decommissioned nodes=[storage1, storage2]");
+        assertThat(cluster.machines.get("storage1").isRunning()).isTrue();
     }
 
     @Test
@@ -396,6 +430,18 @@ class DataLossConsentTest {
         other.simulation.runFor(Duration.ofSeconds(5));
 
         assertThat(view.getMap().clusterId()).isEqualTo(other.getMap().clusterId());
+    }
+
+    /** Leaves all storage nodes stopped, with their disks from before the decommission of storage1 and storage2. */
+    private void decommissionAndRestoreDisks() {
+        Map<String, SimulatedNode.DiskImage> oldDisks = new HashMap<>();
+        cluster.machines.forEach((name, machine) -> oldDisks.put(name, machine.captureDisk()));
+        cluster.decommission("storage1", "storage2");
+        cluster.waitUntilSettled();
+        cluster.machines.forEach((name, machine) -> {
+            machine.crash();
+            machine.restoreDisk(oldDisks.get(name));
+        });
     }
 
     /** Returns the names of the decommissioned nodes, whose disks and restart records are intact. */
