@@ -10,6 +10,9 @@
 if one of the next 20 rows repeats the name or the value above it in that column, and so are all later ones. A single such row cannot be told from the header `name,user`, and only stopping
 stores nothing wrong. It stops the load, with a message that names the line and the remedy.
 
-**Cost.** A second header is missed if it moves the id column, shares no other name, and has a number as a column name.
+That loaded a second header with a number as a column name, such as `region,account,2025`. Such a row is now a header too if the number is a year or a date that the
+rows around it lack, if the values below it have another form than the one above in the id column or the name's column, or if the name interrupts a column of numbers.
 
-**Tests.** Two rows of `CsvLoaderTest.loadsAValueThatEqualsThePlainNameOfTheIdColumn`, and `loadsValuesThatEqualColumnNames`, which failed before.
+**Cost.** A second header is missed if it moves the id column, shares no other name, has a name such as `1`, and neither of the two columns changes its form.
+
+**Tests.** Two rows of `CsvLoaderTest.loadsAValueThatEqualsThePlainNameOfTheIdColumn`, and `loadsValuesThatEqualColumnNames`, which failed before; `stopsAtALaterHeaderWithNumericNames`.

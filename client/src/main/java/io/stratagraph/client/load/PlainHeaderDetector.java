@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -17,7 +18,27 @@ final class PlainHeaderDetector {
     private static final Pattern COLUMN_NAME = Pattern.compile("[\\p{L}_ :()\\[\\]]+");
     private static final Pattern NUMBER_OR_DATE = Pattern.compile(" *[-+]?\\d[-+\\d.,:/ TZ]*");
     private static final Pattern ID_CHARACTER = Pattern.compile("[\\d@]");
+    private static final Pattern PERIOD = Pattern.compile("(?:19|20)\\d\\d(?:[-/].*)?");
     private static final int MAX_CODE_LENGTH = 2;
+
+    private enum Form {
+        BLANK,
+        WORD,
+        NUMBER,
+
+        /** Has a digit or {@code @}, and is no number. */
+        IDENTIFIER;
+
+        static Form of(String field) {
+            if (field.isEmpty()) {
+                return BLANK;
+            }
+            if (NUMBER_OR_DATE.matcher(field).matches()) {
+                return NUMBER;
+            }
+            return ID_CHARACTER.matcher(field).find() ? IDENTIFIER : WORD;
+        }
+    }
 
     private final CsvRow header;
     private final String idName;
@@ -56,19 +77,79 @@ final class PlainHeaderDetector {
         long sharedNameCount =
                 row.getNormalizedFields().stream().filter(names::contains).count();
         boolean hasId = idPosition < row.fields().size()
-                && !COLUMN_NAME.matcher(idField).matches();
+                && !COLUMN_NAME.matcher(idField).matches()
+                && !namesPeriod(row, idPosition);
         if (namePosition == idPosition || 2 * sharedNameCount > names.size() || (!hasId && sharedNameCount > 1)) {
             return true;
         }
-        boolean hasNumber = row.fields().stream()
-                .anyMatch(
-                        field -> field != null && NUMBER_OR_DATE.matcher(field).matches());
+        boolean hasNumber = IntStream.range(0, row.fields().size())
+                .anyMatch(position -> Form.of(getField(row, position)) == Form.NUMBER && !namesPeriod(row, position));
         String name = getField(row, namePosition);
         boolean isCode =
                 name.length() <= MAX_CODE_LENGTH && (!mayFollowTitle || (isUpperCase(name) && !followsEmptyRow));
         boolean resemblesHeader = !hasNumber && !hasId && !isCode;
-        return (resemblesHeader || (mayFollowTitle && precedesIds(name, namePosition)))
+        return (resemblesHeader
+                        || (mayFollowTitle && (precedesIds(name, namePosition) || mayBeFirstHeader(row, namePosition)))
+                        || changesForm(idPosition)
+                        || changesForm(namePosition)
+                        || interruptsNumbers(namePosition))
                 && !isValueColumn(row, namePosition);
+    }
+
+    /** Returns whether the field is a year or a date that the rows around it lack, like the name of a column of yearly totals. */
+    private boolean namesPeriod(CsvRow row, int position) {
+        return PERIOD.matcher(getField(row, position)).matches()
+                && !PERIOD.matcher(getField(previousRow, position)).matches()
+                && allFollowingMatch(position, value -> !PERIOD.matcher(value).matches());
+    }
+
+    /** A title above {@code row} is also a valid header, so the row counts as data only with evidence. */
+    private boolean mayBeFirstHeader(CsvRow row, int namePosition) {
+        String name = getField(row, namePosition);
+        List<String> values = listFollowingValues(namePosition);
+        long distinctCount = values.stream().distinct().count();
+        Form idForm = Form.of(getField(row, idPosition));
+        boolean hasTypedColumn = header.getNormalizedFields().stream()
+                .anyMatch(field ->
+                        field.contains(":") && ColumnType.findByName(field.substring(field.indexOf(':') + 1)) != null);
+        boolean isAmongCodes = name.length() <= MAX_CODE_LENGTH
+                && isUpperCase(name)
+                && allFollowingMatch(namePosition, value -> value.length() == name.length() && isUpperCase(value));
+        boolean isAmongCategories = 2 * distinctCount
+                        <= listFollowingValues(idPosition).stream().distinct().count()
+                && 2 * distinctCount <= values.size();
+        // A title rarely starts with the bare name.
+        boolean continuesFirstColumn =
+                idPosition == 0 && listFollowingValues(0).stream().anyMatch(value -> Form.of(value) == idForm);
+        return !values.isEmpty() && !hasTypedColumn && !isAmongCodes && !isAmongCategories && !continuesFirstColumn;
+    }
+
+    /** Returns whether no following value at {@code position} has the form of the one above, as after a change of the columns. */
+    private boolean changesForm(int position) {
+        Form form = getPreviousForm(position);
+        return form != Form.BLANK && allFollowingMatch(position, value -> Form.of(value) != form);
+    }
+
+    private boolean interruptsNumbers(int position) {
+        return getPreviousForm(position) == Form.NUMBER
+                && allFollowingMatch(position, value -> Form.of(value) == Form.NUMBER);
+    }
+
+    private Form getPreviousForm(int position) {
+        return previousRow.line() == header.line() ? Form.BLANK : Form.of(getField(previousRow, position));
+    }
+
+    /** Returns false if all following fields at {@code position} are blank. */
+    private boolean allFollowingMatch(int position, Predicate<String> predicate) {
+        List<String> values = listFollowingValues(position);
+        return !values.isEmpty() && values.stream().allMatch(predicate);
+    }
+
+    private List<String> listFollowingValues(int position) {
+        return followingRows.get().stream()
+                .map(row -> getField(row, position))
+                .filter(value -> !value.isEmpty())
+                .toList();
     }
 
     /** Returns whether most following values at {@code position} have another form than {@code name}, as ids below their header do. */

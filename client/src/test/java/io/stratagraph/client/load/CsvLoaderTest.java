@@ -460,7 +460,13 @@ class CsvLoaderTest {
                 "id | 2 | id,city,country/ann,Bali,ID/bob,Rome,IT",
                 "email | 2 | email,channel,city//a@example.test,sms,Rome//b@example.test,email,Oslo",
                 "id | 1 | id,Email,Phone/1001,Email,Phone",
-                "id | 3 | id,Email,Phone/ann,Email,/bob,Email,Phone/cat,,"
+                "id | 3 | id,Email,Phone/ann,Email,/bob,Email,Phone/cat,,",
+                "account | 2 | account,type,balance/acme,account,10/bob,person,20",
+                "account | 2 | type,account,balance:Int/account,acme,10/person,bob,20",
+                "user | 3 | role,user,age/user,ann,31/admin,bob,42/admin,cat,27",
+                "email | 2 | email,channel/a@example.test,email/b@example.test,sms",
+                "id | 2 | city,id,country/Bali,ann,ID/Rome,bob,IT",
+                "user | 3 | user,role,since/ann,admin,2019/bob,user,2025/cat,guest,2021"
             })
     void loadsValuesThatEqualColumnNames(String idName, int expectedRowCount, String lines) throws Exception {
         useColumnNames(Map.of("~id", idName));
@@ -483,6 +489,45 @@ class CsvLoaderTest {
         String csv = "Accounts,,\nSorted by,id,ascending\n%s\n1001,Rome,IT\n1002,Rome,IT\n".formatted(header);
         assertThatThrownBy(() -> loadFiles(csv.getBytes(UTF_8))).hasMessageContaining("title line");
         assertThat(loadedRows).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Sorted by,id,up/id,address1,city/ann,Via Roma,Rome",
+                "Sorted by,id,up/ID,CITY,COUNTRY/ANN,ROME,IT/BOB,OSLO,NO",
+                "Sorted by,id,up/id,2025,2026/ann,10,20/bob,30,40",
+                "Sorted by,id,up/id,1,2/ann,10,20/bob,30,40",
+                "Sorted by,id,up/city,address1,id/Rome,Via Roma 1,ann",
+                "id,sorted,up/address1,id,city/Via Roma,ann,Rome",
+                "id,sorted,up/name,id,2025/Ann,ann,10"
+            })
+    void stopsAtTheHeaderBetweenATitleAndIdsOfWords(String lines) {
+        useColumnNames(Map.of("~id", "id"));
+        assertThatThrownBy(() -> loadFiles(lines.replace('/', '\n').getBytes(UTF_8)))
+                .hasMessageContainingAll("0.csv:2: the row is a header", "title line");
+        assertThat(loadedRows).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "a%d,Rome,7 | 2025,key,2026 | 10,b1,20",
+                "a%d,Rome,7 | 1,key,2 | 10,bob,20",
+                "ann,Rome%d,7 | region,key,1 | north,bob,20",
+                "ann,Rome,%d | region,key,2025 | north,bob,20",
+                "%d,5,7 | 1,key,2 | 10,1001,20"
+            })
+    void stopsAtALaterHeaderWithNumericNames(String rowFormat, String secondHeader, String followingRow) {
+        useColumnNames(Map.of("~id", "key"));
+        StringBuilder csv = new StringBuilder("key,city,total\n");
+        for (int index = 0; index < 30; index++) {
+            csv.append(rowFormat.formatted(index)).append('\n');
+        }
+        csv.append(secondHeader).append('\n').append(followingRow);
+        assertThatThrownBy(() -> loadFiles(csv.toString().getBytes(UTF_8)))
+                .hasMessageContaining("0.csv:32: the row is a header");
     }
 
     @ParameterizedTest

@@ -3,8 +3,6 @@ package io.stratagraph.verification.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.cli.cluster.ClusterLayout;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -30,17 +28,6 @@ class KnownCommandIssuesTest {
     @AfterAll
     static void stopCluster() throws Exception {
         cluster.close();
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void takesNoTitleAboveIdsOfWordsForTheHeader(@TempDir Path directory) throws IOException {
-        Path file = Files.writeString(
-                directory.resolve("people.csv"), "Sorted by,id,up\nid,address1,city\nann,Via Roma,Rome\n");
-
-        cluster.runCommand("load", "--id-column=id", file.toString());
-
-        assertThat(cluster.connect(0).V("Via Roma").toList()).isEmpty();
     }
 
     @Test
