@@ -17,10 +17,14 @@ The same tester suspected `graph repair` and `cluster upgrade finalize`. Both, a
 a disconnect on the server. They now check for it just before each change; a repair does so before each batch and each discarded replica. The
 repairs and the finalization also send `Expect: 100-continue`, with `{}` as the body if they have none.
 
-**Cost.** One more round trip per request. A server that is paused just after it asked for the body, behind a proxy that does
-not pass the disconnect on, can still run the request late. It gets the bytes of a live client, so only a precondition or a deadline in the request
-could help; neither was built. `KnownOperatorIssuesTest.refusesTheDropOfAFailedCommandThatAProxyDeliversLate` is expected to fail.
+A proxy that did not pass the disconnect on could still deliver a request late. These requests now carry leases in a header, which 0.2.0 ignores. A front server
+that finds no lease of its own from the last 5 s runs nothing and returns a new one. A lease is a reading of the server's monotonic clock, so it needs neither synchronized
+clocks nor a metadata leader, which `cluster recover` lacks. The command sends all that it has collected, since a load balancer may alternate between servers. After an unknown
+outcome it waits until they have ended, and only then retries or exits.
 
-**Test.** `ExpiryTest.runsNoCommandWhoseClientDisconnectedWhileTheFrontServerWasPaused`, `VertexCommandTest`,
+**Cost.** Three more round trips per request, and up to 5 s after a lost connection. The request of a command that is killed can still start within 5 s.
+
+**Test.** `DelayedCommandTest`, `AdminClientTest.collectsLeasesBehindARoundRobinLoadBalancer`,
+`ExpiryTest.runsNoCommandWhoseClientDisconnectedWhileTheFrontServerWasPaused`, `VertexCommandTest`,
 `OperatorCommandFaultTest`, `ReplicaComparisonTest.cancelledRepairChangesNothing` and
 `AdminClientTest.completesNoFinalizationRequestUntilTheServerAsksForItsBody`.

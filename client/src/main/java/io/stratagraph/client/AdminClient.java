@@ -18,6 +18,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -55,7 +57,18 @@ public final class AdminClient {
 
     private static final String PLAIN_JSON = "application/vnd.gremlin-v3.0+json;types=false";
 
-    /** These send their body only when the server asks for it, so one that is paused cannot run them after the command has ended. */
+    private static final int LEASE_REQUIRED_STATUS = 428;
+
+    /** A load balancer may give each attempt to another front server, which accepts only its own leases. */
+    private static final int MAX_LEASE_COUNT = 100;
+
+    /** A proxy may drop a header without a value. */
+    private static final String NO_LEASE = "none";
+
+    /**
+     * These must not run after the command has ended. They send their body only when the server asks for it, in case it is paused,
+     * and carry {@linkplain AdminProtocol#LEASES_HEADER leases}, in case a proxy delays them.
+     */
     private static final Set<String> DESTRUCTIVE_PATHS = Stream.of(
                     AdminProtocol.DROP_VERTEX,
                     AdminProtocol.APPLY_SCHEMA,
@@ -199,7 +212,8 @@ public final class AdminClient {
                 JsonNode.class);
     }
 
-    private HttpRequest createRequest(String path, String contentType, byte[] body, @Nullable Duration timeout) {
+    private HttpRequest createRequest(
+            String path, String contentType, byte[] body, @Nullable Duration timeout, List<String> leases) {
         boolean isDestructive = DESTRUCTIVE_PATHS.contains(path);
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(scheme + "://" + endpoint + path))
                 .header("Content-Type", contentType)
@@ -209,6 +223,9 @@ public final class AdminClient {
                 // Without a body, the request would be complete before the server has asked for one.
                 .POST(HttpRequest.BodyPublishers.ofByteArray(
                         isDestructive && body.length == 0 ? Json.toBytes(Map.of()) : body));
+        if (isDestructive) {
+            request.header(AdminProtocol.LEASES_HEADER, leases.isEmpty() ? NO_LEASE : String.join(",", leases));
+        }
         if (timeout != null) {
             request.timeout(timeout);
         }
@@ -246,18 +263,51 @@ public final class AdminClient {
 
     private CompletableFuture<?> sendProbe() {
         return http.sendAsync(
-                createRequest(CLUSTER_ID_PATH, "application/octet-stream", new byte[0], CLUSTER_ID_TIMEOUT),
+                createRequest(CLUSTER_ID_PATH, "application/octet-stream", new byte[0], CLUSTER_ID_TIMEOUT, List.of()),
                 HttpResponse.BodyHandlers.discarding());
     }
 
     private byte[] postRequest(String path, String contentType, byte[] body, @Nullable Duration timeout) {
+        List<String> leases = new ArrayList<>();
+        while (leases.size() < MAX_LEASE_COUNT) {
+            long leaseEndNanos = System.nanoTime() + AdminProtocol.LEASE_DURATION.toNanos();
+            try {
+                HttpResponse<byte[]> response = fetchResponse(createRequest(path, contentType, body, timeout, leases));
+                if (response.statusCode() == 200) {
+                    return response.body();
+                }
+                String text = new String(response.body(), StandardCharsets.UTF_8);
+                if (response.statusCode() != LEASE_REQUIRED_STATUS || !text.matches("\\p{XDigit}{1,64}")) {
+                    throw createError(response);
+                }
+                leases.add(text);
+            } catch (StratagraphException e) {
+                if (e.getCode() == ErrorCode.UNKNOWN_OUTCOME && !leases.isEmpty()) {
+                    waitForLeaseEnd(leaseEndNanos);
+                }
+                throw e;
+            }
+        }
+        throw StratagraphException.retryable("endpoint=%s received none of attemptCount=%d within leaseSeconds=%d"
+                .formatted(endpoint, MAX_LEASE_COUNT, AdminProtocol.LEASE_DURATION.toSeconds()));
+    }
+
+    /** Afterwards no server accepts the request, so it cannot undo what the caller does next. */
+    private static void waitForLeaseEnd(long leaseEndNanos) {
+        try {
+            Thread.sleep(Duration.ofNanos(leaseEndNanos - System.nanoTime()));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private HttpResponse<byte[]> fetchResponse(HttpRequest request) {
         if (probe.isStillUnresponsive()) {
             throw StratagraphException.retryable(
                     "The front server at endpoint=%s does not respond".formatted(endpoint));
         }
-        HttpResponse<byte[]> response;
         try {
-            response = sendRequest(createRequest(path, contentType, body, timeout));
+            return sendRequest(request);
         } catch (ConnectException | HttpConnectTimeoutException e) {
             throw StratagraphException.retryable(
                     "No front server accepts connections at endpoint=%s; check --endpoint and that the cluster runs"
@@ -272,10 +322,6 @@ public final class AdminClient {
             Thread.currentThread().interrupt();
             throw new CommandException("Interrupted while waiting for endpoint=" + endpoint, e);
         }
-        if (response.statusCode() != 200) {
-            throw createError(response);
-        }
-        return response.body();
     }
 
     private RuntimeException createError(HttpResponse<byte[]> response) {

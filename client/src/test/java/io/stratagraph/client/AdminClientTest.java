@@ -93,6 +93,25 @@ class AdminClientTest {
     }
 
     @Test
+    void collectsLeasesBehindARoundRobinLoadBalancer() {
+        Queue<String> serverLeases = new ConcurrentLinkedQueue<>(List.of("a1", "b2", "c3", "a1"));
+        server.createContext("/admin/" + AdminProtocol.FINALIZE_UPGRADE.name(), exchange -> {
+            try (exchange) {
+                String lease = serverLeases.remove();
+                boolean isAccepted = exchange.getRequestHeaders()
+                        .getFirst(AdminProtocol.LEASES_HEADER)
+                        .contains(lease);
+                exchange.sendResponseHeaders(isAccepted ? 200 : 428, 0);
+                exchange.getResponseBody()
+                        .write(isAccepted ? Json.toBytes(new AdminProtocol.UpgradeResult(3)) : lease.getBytes(UTF_8));
+            }
+        });
+
+        assertThat(client.call(AdminProtocol.FINALIZE_UPGRADE).featureVersion()).isEqualTo(3);
+        assertThat(serverLeases).isEmpty();
+    }
+
+    @Test
     void readsLongMapKeysAndNumbers() {
         String data = "[{\"%s\":%s}]".formatted("k".repeat(60_000), "7".repeat(2_000));
         responses.add(new Response(200, "{\"result\":{\"data\":%s}}".formatted(data)));

@@ -189,6 +189,8 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
             AdminOperation operation = connection.getLane().adminOperations().get(name);
             String version = request.headers().get(AdminProtocol.VERSION_HEADER, AdminProtocol.VERSIONS.toString());
             String clusterId = request.headers().get(AdminProtocol.CLUSTER_ID_HEADER);
+            String leases = request.headers().get(AdminProtocol.LEASES_HEADER);
+            long nowNanos = System.nanoTime();
             if (VersionRange.tryParse(version)
                     .filter(AdminProtocol.VERSIONS::overlaps)
                     .isEmpty()) {
@@ -208,6 +210,11 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
                                 .formatted(
                                         clusterId,
                                         connection.getLane().clusterId().get())));
+            } else if (leases != null && !CommandLeases.containsValidLease(leases, nowNanos)) {
+                sendResponse(HttpResponses.create(
+                        HttpResponseStatus.PRECONDITION_REQUIRED,
+                        "text/plain",
+                        Unpooled.copiedBuffer(CommandLeases.issueLease(nowNanos), StandardCharsets.UTF_8)));
             } else {
                 connection
                         .getLane()

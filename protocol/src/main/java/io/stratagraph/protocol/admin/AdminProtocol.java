@@ -5,6 +5,7 @@ import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.audit.AuditReport;
 import io.stratagraph.protocol.cluster.MajorityRecovery;
 import io.stratagraph.protocol.cluster.MetadataProtocol.DecommissionProgress;
+import java.time.Duration;
 
 /** The headers and operations of {@code POST /admin/NAME} on a front server's Gremlin port. */
 public final class AdminProtocol {
@@ -20,6 +21,15 @@ public final class AdminProtocol {
 
     /** Optional. A server of another cluster refuses the request with status 421. */
     public static final String CLUSTER_ID_HEADER = "Stratagraph-Cluster-Id";
+
+    /**
+     * Optional: a comma-separated list of leases. Unless one of them is the server's own and younger than {@link #LEASE_DURATION}, it
+     * runs nothing, and responds with status 428 and a new lease as the body. Release 0.2.0 ignores the header.
+     */
+    public static final String LEASES_HEADER = "Stratagraph-Leases";
+
+    /** Limits how late a request that a proxy has delayed can run. */
+    public static final Duration LEASE_DURATION = Duration.ofSeconds(5);
 
     /** Lists and cancels queries. It is outside {@code /admin/}, where tools for Amazon Neptune expect it. */
     public static final String QUERY_STATUS_PATH = "/gremlin/status";
