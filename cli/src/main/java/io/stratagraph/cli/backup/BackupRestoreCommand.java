@@ -7,6 +7,7 @@ import io.stratagraph.client.FrontServers;
 import io.stratagraph.client.Retries;
 import io.stratagraph.client.backup.BackupDirectory;
 import io.stratagraph.client.backup.BackupManifest;
+import io.stratagraph.client.backup.ElementDigest;
 import io.stratagraph.client.backup.RestoreRequests;
 import io.stratagraph.client.backup.SnapshotImporter;
 import io.stratagraph.client.load.BulkLoader;
@@ -18,7 +19,7 @@ import io.stratagraph.model.CommandException;
 import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.protocol.admin.AdminProtocol;
 import io.stratagraph.protocol.admin.ApplyOptions;
-import io.stratagraph.protocol.backup.BackupMethods;
+import io.stratagraph.protocol.backup.BackupMethods.ElementKind;
 import io.stratagraph.protocol.backup.RestoreBatch;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -76,14 +77,15 @@ final class BackupRestoreCommand implements Callable<Integer> {
         }
         int featureVersion = Retries.callWithRetries(() -> client.call(AdminProtocol.GET_STATUS))
                 .featureVersion();
-        RestoreRequests requests =
-                new RestoreRequests(digest, isResumed, featureVersion >= FeatureVersion.SEARCH_VALIDATION.getNumber());
-        try (ProgressBar progressBar = new ProgressBar(command.commandLine().getErr());
-                BulkLoader loader = new BulkLoader(requests.createSender(servers), progressBar, 0, 1, false)) {
-            new SnapshotImporter(directory, manifest, loader, requests).importElements();
-        }
+        boolean supportsUniqueChecks = featureVersion >= FeatureVersion.SEARCH_VALIDATION.getNumber();
+        RestoreRequests requests = new RestoreRequests(digest, isResumed, supportsUniqueChecks);
+        importElements(servers, directory, manifest, requests);
         long omittedEdgeCount = requests.getOmittedEdgeCount();
-        checkElementCounts(new FrontServers(servers), manifest.vertexCount(), manifest.edgeCount() - omittedEdgeCount);
+        if (!compareDigests(servers, directory, manifest, omittedEdgeCount)) {
+            output.printProgress("The cluster differs from the backup; comparing each element.");
+            importElements(servers, directory, manifest, new RestoreRequests(digest, true, supportsUniqueChecks));
+            compareDigests(servers, directory, manifest, omittedEdgeCount);
+        }
         client.callWithRetries(RestoreBatch.END_OPERATION, digest.getBytes(StandardCharsets.UTF_8));
         if (omittedEdgeCount > 0) {
             throw new CommandException(
@@ -114,20 +116,36 @@ final class BackupRestoreCommand implements Callable<Integer> {
         }
     }
 
-    /** Each element of the backup has been added or compared, so equal counts mean that the cluster has no other. */
-    private void checkElementCounts(FrontServers servers, long expectedVertexCount, long expectedEdgeCount)
+    private void importElements(
+            List<AdminClient> servers, BackupDirectory directory, BackupManifest manifest, RestoreRequests requests)
             throws IOException, InterruptedException {
-        long vertexCount;
-        long edgeCount;
-        try (ClusterSnapshot snapshot =
-                ClusterSnapshot.pinSnapshot(new ClusterSnapshot.Connection(servers, 0, output::printProgress))) {
-            vertexCount = snapshot.countRecords("Counting vertices", new BackupMethods.Vertices(List.of(), List.of()));
-            edgeCount = snapshot.countRecords("Counting edges", new BackupMethods.EdgeEndpoints(List.of()));
+        try (ProgressBar progressBar = new ProgressBar(command.commandLine().getErr());
+                BulkLoader loader = new BulkLoader(requests.createSender(servers), progressBar, 0, 1, false)) {
+            new SnapshotImporter(directory, manifest, loader, requests).importElements();
         }
-        if (vertexCount != expectedVertexCount || edgeCount != expectedEdgeCount) {
+    }
+
+    /**
+     * Throws if the counts of elements differ, and returns whether their digests are equal too. Those also differ for omitted
+     * edges, and for equal values in another encoding, so only a resumed import can tell that a client has changed an element.
+     */
+    private boolean compareDigests(
+            List<AdminClient> servers, BackupDirectory directory, BackupManifest manifest, long omittedEdgeCount)
+            throws IOException, InterruptedException {
+        ElementDigest vertices;
+        ElementDigest edges;
+        try (ClusterSnapshot snapshot = ClusterSnapshot.pinSnapshot(
+                new ClusterSnapshot.Connection(new FrontServers(servers), 0, output::printProgress))) {
+            vertices = ElementDigest.digestSnapshot(snapshot, ElementKind.VERTICES);
+            edges = ElementDigest.digestSnapshot(snapshot, ElementKind.EDGES);
+        }
+        long expectedEdgeCount = manifest.edgeCount() - omittedEdgeCount;
+        if (vertices.count() != manifest.vertexCount() || edges.count() != expectedEdgeCount) {
             throw new CommandException(
                     "The cluster has vertexCount=%d and edgeCount=%d, but the backup has %d and %d, so clients have written since the restore began; drop what they added and resume, or restore into an empty cluster"
-                            .formatted(vertexCount, edgeCount, expectedVertexCount, expectedEdgeCount));
+                            .formatted(vertices.count(), edges.count(), manifest.vertexCount(), expectedEdgeCount));
         }
+        return vertices.equals(ElementDigest.digestBackup(directory, manifest, ElementKind.VERTICES))
+                && edges.equals(ElementDigest.digestBackup(directory, manifest, ElementKind.EDGES));
     }
 }

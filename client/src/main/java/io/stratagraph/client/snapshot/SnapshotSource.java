@@ -19,15 +19,4 @@ public interface SnapshotSource {
 
     /** Runs {@code task} for all partitions in parallel, and returns the results by partition. {@code phase} names it in the progress. */
     <R> List<R> scanPartitions(String phase, PartitionTask<R> task) throws IOException, InterruptedException;
-
-    default long countRecords(String phase, Selection selection) throws IOException, InterruptedException {
-        List<Long> counts = scanPartitions(phase, (_, reader) -> {
-            long recordCount = 0;
-            for (Page page : reader.readPages(selection)) {
-                recordCount += page.recordCount();
-            }
-            return recordCount;
-        });
-        return counts.stream().mapToLong(Long::longValue).sum();
-    }
 }

@@ -27,6 +27,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A load writes only to the cluster that it was started on, and a restore continues only where it was interrupted. */
 @Tag("cluster")
@@ -265,6 +268,51 @@ class LoadAndRestoreTargetTest {
         assertThat(result.errorOutput()).contains("The cluster has vertexCount=3");
         target.runSuccessfully("query", "g.V('client').drop()");
         target.runSuccessfully("backup", "restore", "--resume", backup);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "g.V('b').property('x', 1) | has written the vertex with id=b",
+                "g.E().has('n', 3).property('n', 9) | has written the edge",
+                "g.E().has('n', 3).drop().iterate(); g.V('b').addE('paid').to(V('a')) | edgeCount=6"
+            })
+    void uninterruptedRestoreFailsIfAClientHasWrittenWithoutChangingTheCounts(String script, String expectedReason)
+            throws IOException {
+        AtomicBoolean hasWritten = new AtomicBoolean();
+
+        CommandResult result = AdminProxy.runCommand(
+                target.getEndpoint(0),
+                "",
+                (path, body) -> {
+                    if (path.endsWith(RestoreBatch.LOAD_OPERATION)
+                            && target.runSuccessfully("query", EDGE_QUERY)
+                                            .lines()
+                                            .count()
+                                    == 5
+                            && !hasWritten.getAndSet(true)) {
+                        target.runSuccessfully("query", script);
+                    }
+                    return body;
+                },
+                "backup",
+                "restore",
+                "--allow-drop",
+                backup);
+
+        assertThat(result.exitStatus()).isOne();
+        assertThat(result.errorOutput()).contains(expectedReason);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {RELEASE_BACKUP, "stored-data/0.2.0/backup"})
+    void undisturbedRestoreHasTheDigestsOfItsBackup(String path) {
+        CommandResult result = target.runCommand("backup", "restore", "--allow-drop", path);
+
+        assertThat(result.exitStatus()).as(result.errorOutput()).isZero();
+        assertThat(result.errorOutput()).doesNotContain("differs from the backup");
     }
 
     @Test
