@@ -27,16 +27,22 @@ final class ClusterStopCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         LocalCluster cluster = LocalCluster.open(directory);
+        List<String> names = (nodeName == null ? cluster.getNodes() : List.of(cluster.getNode(nodeName)))
+                .stream()
+                        .filter(node -> node.findProcess().isPresent())
+                        .map(LocalNode::name)
+                        .toList();
         if (nodeName == null) {
             cluster.stop();
         } else {
             cluster.stopNode(nodeName);
         }
-        List<String> names = nodeName == null
-                ? cluster.getNodes().stream().map(LocalNode::name).toList()
-                : List.of(nodeName);
         output.printResult(
-                Map.of("stopped", names), "Stopped " + (nodeName == null ? names.size() + " nodes" : nodeName));
+                Map.of("stopped", names),
+                names.isEmpty()
+                        ? "Stopped no node: %s of directory=%s was running"
+                                .formatted(nodeName == null ? "none" : "no " + nodeName, directory)
+                        : "Stopped " + (names.size() == 1 ? names.getFirst() : names.size() + " nodes"));
         return 0;
     }
 }

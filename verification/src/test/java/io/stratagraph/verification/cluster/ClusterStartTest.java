@@ -94,7 +94,9 @@ class ClusterStartTest {
                     TestCluster.runWithoutEndpoint(Stream.of("cluster", "start", "--directory=" + copy)),
                     1,
                     "another server uses its port");
-            LocalCluster.open(copy).stop();
+            assertThat(TestCluster.runWithoutEndpoint(Stream.of("cluster", "stop", "--directory=" + copy))
+                            .output())
+                    .startsWith("Stopped no node");
             assertThat(cluster.getCluster().getNodes())
                     .allMatch(node -> node.findProcess().isPresent());
 
