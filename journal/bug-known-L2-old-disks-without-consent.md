@@ -15,4 +15,4 @@ power failure.
 **Cost.** The whole cluster waits for the operator after such a loss. One new message, from feature version 3.
 
 **Tests.** `RecoveryTraceTest.lostCommitWaitsForConsentAndReturnsWithTheCurrentDisk`, which failed before the fix. The scenario
-`old_majority` now requires the refusal too.
+`old_majority` now requires the refusal too. `lostCommitOfOnePartitionWaitsForConsent` shows the loss without a witness, and is expected to fail.

@@ -46,6 +46,7 @@ import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The traces that each rule of a recovery prevents. Every partition has one replica, so one old disk is a lost majority:
@@ -315,6 +316,15 @@ class RecoveryTraceTest {
         cluster.startStorageNode(storage2);
         cluster.waitUntilReady();
         assertThat(findByEmail(email)).hasSize(1);
+    }
+
+    /** The write involves only partition 1, so no other partition has a digest of it. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void lostCommitOfOnePartitionWaitsForConsent() {
+        restoreOldDisk(storage2, () -> addVertex(1, KEY, "lost"));
+
+        assertThat(pollRecovery(List.of()).listLostPartitions()).containsExactly(1);
     }
 
     @Test
