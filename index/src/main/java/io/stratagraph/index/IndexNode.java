@@ -44,6 +44,7 @@ public final class IndexNode implements AutoCloseable {
     private final KeyValueStore store;
     private final IndexMetrics metrics;
     private final ResidencyManager residency;
+    private final DiskProbe diskProbe;
     private final RetiredBudget retiredBudget;
     private final Map<Integer, ShardReplica> replicas = new TreeMap<>();
     /** Shards whose last batch is still being written; they can be neither deleted nor opened. */
@@ -64,6 +65,7 @@ public final class IndexNode implements AutoCloseable {
         ExpelledNodesFile.loadInto(runtime, view).startRecording();
         this.store = runtime.openStore(STORE_NAME);
         this.residency = new ResidencyManager(runtime.getLoop(), store, config.cacheBytes());
+        this.diskProbe = new DiskProbe(runtime.getLoop()::getNanos, store);
         this.retiredBudget = new RetiredBudget(config.cacheBytes(), this::listIndexes);
         this.metrics = IndexMetrics.register(runtime.getMeterRegistry());
         Gauge.builder("stratagraph.index.lag.records", lagGauge, AtomicLong::get)
@@ -229,6 +231,7 @@ public final class IndexNode implements AutoCloseable {
     private void updateReadiness() {
         ready = !closed
                 && view.isReady()
+                && diskProbe.findStall().isEmpty()
                 && view.getMap().listAllShards().stream()
                         .filter(shard ->
                                 shard.replicas().contains(view.getConfig().name()))
@@ -238,6 +241,8 @@ public final class IndexNode implements AutoCloseable {
 
     private NodeStatus getStatus() {
         List<String> problems = new ArrayList<>();
+        diskProbe.findStall().ifPresent(problems::add);
+        diskProbe.startIfIdle();
         long lag = 0;
         for (Map.Entry<Integer, ShardReplica> entry : replicas.entrySet()) {
             ReplicaStatus status = entry.getValue().getStatus();

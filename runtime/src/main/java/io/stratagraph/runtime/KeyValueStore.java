@@ -38,6 +38,11 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
         return null;
     }
 
+    /** Reads from the store's device, past all caches. Completes on the loop when the device has responded, even with an error. */
+    default CompletableFuture<Void> probeDisk() {
+        return CompletableFuture.completedFuture(null);
+    }
+
     /** Returns true while flushes or compactions are so far behind that new bulk writes should be refused. */
     boolean isOverloaded();
 

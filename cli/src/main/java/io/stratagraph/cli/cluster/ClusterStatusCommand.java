@@ -3,6 +3,7 @@ package io.stratagraph.cli.cluster;
 import io.stratagraph.cli.options.OutputOptions;
 import io.stratagraph.protocol.admin.AdminProtocol;
 import io.stratagraph.protocol.admin.StatusReport;
+import io.stratagraph.protocol.index.ReplicaStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -28,7 +29,14 @@ final class ClusterStatusCommand implements Callable<Integer> {
         return 0;
     }
 
-    private static String formatStatus(StatusReport status) {
+    /** The JSON form keeps the states of release 0.2.0, which programs may enumerate. */
+    private static String describeState(StatusReport.Node node) {
+        return node.state().equals("starting") && node.indexLag() > ReplicaStatus.MAX_SERVING_LAG
+                ? "lagging"
+                : node.state();
+    }
+
+    static String formatStatus(StatusReport status) {
         StringBuilder text = new StringBuilder(String.format(
                 ROW_FORMAT,
                 "NODE",
@@ -46,7 +54,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
                     node.name(),
                     node.role(),
                     node.address(),
-                    node.state(),
+                    describeState(node),
                     node.leaderCount(),
                     node.replicaCount(),
                     node.indexLag(),

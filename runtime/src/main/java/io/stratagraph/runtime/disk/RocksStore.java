@@ -7,7 +7,11 @@ import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.WriteBatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -24,12 +28,19 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A {@link KeyValueStore} on one RocksDB database with its write-ahead log off. A batch never spans two write buffers,
  * and RocksDB installs flushed buffers in order, so a crash keeps a prefix of the batches.
  */
 public final class RocksStore implements KeyValueStore {
+    private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
+
+    /** Direct I/O needs a multiple of the file system's block size. */
+    private static final int PROBE_BYTES = 64 << 10;
+
     private static final long OVERLOAD_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final Path directory;
@@ -123,6 +134,26 @@ public final class RocksStore implements KeyValueStore {
     @Override
     public <T> CompletableFuture<T> readAsync(Callable<T> read) {
         return context.runBlocking(read);
+    }
+
+    @Override
+    public CompletableFuture<Void> probeDisk() {
+        return context.runBlocking(() -> {
+            try (FileChannel file =
+                    FileChannel.open(directory.resolve("CURRENT"), StandardOpenOption.READ, getDirectOption())) {
+                file.read(ByteBuffer.allocate(PROBE_BYTES), 0);
+            } catch (IOException | UnsupportedOperationException | ReflectiveOperationException e) {
+                LOG.debug("Cannot probe directory={} with direct I/O: {}", directory, e.getMessage());
+            }
+            return null;
+        });
+    }
+
+    /** The compiler warns of any direct reference to the module {@code jdk.unsupported}, which a runtime may also lack. */
+    private static OpenOption getDirectOption() throws ReflectiveOperationException {
+        return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                .getField("DIRECT")
+                .get(null);
     }
 
     @Override

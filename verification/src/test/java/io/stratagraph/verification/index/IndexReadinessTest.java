@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -91,6 +92,32 @@ class IndexReadinessTest {
     }
 
     @Test
+    void replicaIsNotReadyWhileItsDiskBlocksReadsAndNoSearchArrives() {
+        CompletableFuture<Void> diskRecovery = new CompletableFuture<>();
+        replica.kill();
+        cluster.startIndexNode(
+                replica,
+                runtime -> wrapStores(
+                        runtime,
+                        store -> createProxy(
+                                KeyValueStore.class,
+                                (_, method, arguments) -> method.getName().equals("probeDisk")
+                                        ? diskRecovery
+                                        : method.invoke(store, arguments))));
+        cluster.waitUntilReady();
+        cluster.runForSeconds(12);
+        assertReadiness(false);
+        assertThat(getStatus().attention())
+                .singleElement()
+                .asString()
+                .contains("index1", "waited for this node's disk");
+
+        callOnReplica(() -> diskRecovery.complete(null));
+        cluster.runForSeconds(2);
+        assertReadiness(true);
+    }
+
+    @Test
     void replicaStaysReadyThroughAFailoverOfItsPartition() {
         cluster.getLeader(0).pause();
         for (int sample = 0; sample < 100; sample++) {
@@ -138,9 +165,13 @@ class IndexReadinessTest {
 
     /** Returns {@code runtime} with stores whose asynchronous reads start only after {@code diskRecovery}. */
     private static NodeRuntime delayReads(NodeRuntime runtime, CompletableFuture<Void> diskRecovery) {
+        return wrapStores(runtime, store -> delayReads(store, diskRecovery));
+    }
+
+    private static NodeRuntime wrapStores(NodeRuntime runtime, UnaryOperator<KeyValueStore> wrapper) {
         return createProxy(NodeRuntime.class, (_, method, arguments) -> {
             Object result = method.invoke(runtime, arguments);
-            return result instanceof KeyValueStore store ? delayReads(store, diskRecovery) : result;
+            return result instanceof KeyValueStore store ? wrapper.apply(store) : result;
         });
     }
 
