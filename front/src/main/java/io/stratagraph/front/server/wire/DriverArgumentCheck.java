@@ -3,6 +3,7 @@ package io.stratagraph.front.server.wire;
 import io.stratagraph.front.query.Query;
 import io.stratagraph.front.query.Statement;
 import io.stratagraph.model.StratagraphException;
+import java.math.BigDecimal;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.util.ConnectiveP;
 import org.apache.tinkerpop.gremlin.util.Tokens;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses a request that its driver has probably sent differently from what the program meant. */
+/** Refuses a request that its driver has probably sent differently from what the program meant, or corrects it in place. */
 public final class DriverArgumentCheck {
     private static final List<Set<?>> DRIVER_OBJECT_FIELDS =
             List.of(Set.of("typeName", "elementName"), Set.of("sourceInstructions", "stepInstructions"));
@@ -34,10 +35,16 @@ public final class DriverArgumentCheck {
     /** The Go driver keeps options in a map with a random order. */
     private final boolean keepsOptionOrder;
 
+    private final boolean overflowsDecimals;
+    private final boolean wrapsSetOperands;
+
     private boolean isMutating;
 
     private DriverArgumentCheck(DriverProfile driver, boolean isBinary) {
         boolean isJavaScript = driver.language() == DriverProfile.Language.JAVASCRIPT;
+        boolean isDotNet = driver.language() == DriverProfile.Language.DOTNET;
+        this.overflowsDecimals = isDotNet && isBinary;
+        this.wrapsSetOperands = isDotNet && !isBinary;
         this.sendsFieldsAsMap = isJavaScript;
         this.keepsOptionOrder = driver.language() != DriverProfile.Language.GO;
         // Release 3.8 added both types to GraphBinary.
@@ -61,8 +68,7 @@ public final class DriverArgumentCheck {
                 JavaScriptSetCheck.checkBytecode(bytecode);
             }
         } else if (gremlin instanceof String script
-                && arguments.get(Tokens.ARGS_BINDINGS) instanceof Map<?, ?> bindings
-                && sendsFieldsAsMap) {
+                && arguments.get(Tokens.ARGS_BINDINGS) instanceof Map<?, ?> bindings) {
             checkValue(bindings.values());
             if (sendsSetAsMap) {
                 JavaScriptSetCheck.checkScript(script, bindings);
@@ -104,7 +110,18 @@ public final class DriverArgumentCheck {
             case Bytecode traversal -> traversal.getStepInstructions().forEach(this::checkStep);
             case ConnectiveP<?> connective -> checkValue(connective.getPredicates());
             case NotP<?> negation -> checkValue(negation.negate());
-            case P<?> predicate -> checkValue(predicate.getValue());
+            case P<?> predicate -> {
+                if (wrapsSetOperands) {
+                    DotNetValues.unwrapSetOperand(predicate);
+                }
+                checkValue(predicate.getValue());
+            }
+            case Bytecode.Binding<?> binding -> checkValue(binding.value());
+            case TraversalStrategyProxy<?> strategy -> {
+                Configuration options = strategy.getConfiguration();
+                options.getKeys().forEachRemaining(name -> checkValue(options.getProperty(name)));
+            }
+            case BigDecimal number when overflowsDecimals -> DotNetValues.checkDecimal(number);
             case Collection<?> items -> items.forEach(this::checkValue);
             case Map<?, ?> map -> checkMap(map);
             case null, default -> {}
@@ -128,6 +145,7 @@ public final class DriverArgumentCheck {
             throw StratagraphException.invalidRequest(
                     "the JavaScript driver sends toLong() over GraphBinary, or inside a plain object, as the map {value: digits}; pass a number or a BigInt, or write such a map as a literal in a script");
         }
+        checkValue(map.keySet());
         checkValue(map.values());
     }
 }

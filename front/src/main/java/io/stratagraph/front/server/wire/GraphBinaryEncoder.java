@@ -81,7 +81,8 @@ final class GraphBinaryEncoder extends GraphBinaryWriter {
             case GO -> GoValues.toReadableValue(result);
             // The driver rounds to microseconds, and fails if that leads past the year 9999.
             case PYTHON -> result instanceof OffsetDateTime date ? date.truncatedTo(ChronoUnit.MICROS) : result;
-            case JAVA, DOTNET, UNKNOWN -> result;
+            case DOTNET -> DotNetValues.toReadableValue(result);
+            case JAVA, UNKNOWN -> result;
         };
         switch (value) {
             case null -> output.writeByte(DataType.UNSPECIFIED_NULL.getCode()).writeByte(ABSENT);

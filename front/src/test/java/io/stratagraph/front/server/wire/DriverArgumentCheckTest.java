@@ -1,10 +1,15 @@
 package io.stratagraph.front.server.wire;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stratagraph.front.query.Predicates;
+import io.stratagraph.front.server.wire.WireFormatTest.Format;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.commons.configuration2.BaseConfiguration;
 import org.apache.tinkerpop.gremlin.process.traversal.AnonymousTraversalSource;
@@ -16,9 +21,11 @@ import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSo
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
 import org.apache.tinkerpop.gremlin.process.traversal.strategy.TraversalStrategyProxy;
 import org.apache.tinkerpop.gremlin.process.traversal.strategy.decoration.OptionsStrategy;
+import org.apache.tinkerpop.gremlin.process.traversal.strategy.decoration.SubgraphStrategy;
 import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DriverArgumentCheckTest {
@@ -34,9 +41,17 @@ class DriverArgumentCheckTest {
     private final GraphTraversalSource g = AnonymousTraversalSource.traversal().with(EmptyGraph.instance());
 
     private static void checkRequest(String userAgent, Object gremlin, Map<String, ?> bindings) {
+        checkRequest(GraphSonFormat.TYPED, userAgent, gremlin, bindings);
+    }
+
+    private static void checkBinaryRequest(String userAgent, Object gremlin, Map<String, ?> bindings) {
+        checkRequest(Format.GRAPH_BINARY.getFormat(), userAgent, gremlin, bindings);
+    }
+
+    private static void checkRequest(WireFormat format, String userAgent, Object gremlin, Map<String, ?> bindings) {
         DriverArgumentCheck.checkRequest(
                 new WireRequest(new UUID(0, 1), "eval", Map.of("gremlin", gremlin, "bindings", bindings), 0),
-                GraphSonFormat.TYPED,
+                format,
                 DriverProfile.fromUserAgent(userAgent, true));
     }
 
@@ -68,6 +83,66 @@ class DriverArgumentCheckTest {
                     checkOptions(DOTNET, List.of(List.of(name, "userAgent")));
                 })
                 .doesNotThrowAnyException();
+    }
+
+    @Test
+    void refusesADecimalOfDotNetThatMayHaveOverflowed() {
+        // What the driver sends for 200m / 3.
+        BigDecimal amount = new BigDecimal("-12.561495847597670926877283669");
+        BaseConfiguration options = new BaseConfiguration();
+        options.setProperty("vertices", __.has("amount", amount).asAdmin().getBytecode());
+        Bytecode filtered = new Bytecode();
+        filtered.addSource("withStrategies", new TraversalStrategyProxy<>(SubgraphStrategy.class, options));
+        Bytecode bound = new Bytecode();
+        bound.addStep("inject", new Bytecode.Binding<>("amount", amount));
+        for (Bytecode bytecode : List.of(
+                g.addV().property("amount", amount).asAdmin().getBytecode(),
+                g.mergeV(Map.of("amount", amount)).asAdmin().getBytecode(),
+                g.V().where(__.has("amount", P.between(BigDecimal.ONE, amount)))
+                        .asAdmin()
+                        .getBytecode(),
+                g.inject(List.of(Map.of(amount, 1))).asAdmin().getBytecode(),
+                g.withSack(amount).V().asAdmin().getBytecode(),
+                filtered,
+                bound)) {
+            assertThatThrownBy(() -> checkBinaryRequest(DOTNET, bytecode, Map.of()), "%s", bytecode)
+                    .hasMessageContaining("decimal.Round()");
+            checkRequest(DOTNET, bytecode, Map.of());
+            checkBinaryRequest(GO, bytecode, Map.of());
+        }
+        assertThatThrownBy(() -> checkBinaryRequest(DOTNET, "g.inject(amount)", Map.of("amount", amount)))
+                .hasMessageContaining("decimal.Round()");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0", "19.99", "-66.666666666666666667", "1234567.500000000000000000"})
+    void acceptsADecimalOfDotNetWithFewSignificantDigits(BigDecimal amount) {
+        assertThatCode(() -> checkBinaryRequest(DOTNET, "g.inject(amount)", Map.of("amount", amount)))
+                .doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"within, true", "without, false"})
+    void comparesWithTheMembersOfASetOfDotNet(String name, boolean acceptsMember) {
+        for (String userAgent : List.of(DOTNET, GO)) {
+            P<Object> plain = createSetPredicate(name);
+            P<Object> nested = P.not(createSetPredicate(name)).and(P.neq("z"));
+            checkRequest(
+                    userAgent,
+                    g.V().has("a", plain).where(__.has("b", nested)).asAdmin().getBytecode(),
+                    Map.of());
+
+            Object member = userAgent.equals(DOTNET) ? "a" : Set.of("a", "b");
+            assertThat(plain.test(member)).isEqualTo(acceptsMember);
+            assertThat(plain.test("c")).isEqualTo(!acceptsMember);
+            assertThat(nested.test(member)).isEqualTo(!acceptsMember);
+        }
+    }
+
+    /** Returns the predicate as the GraphSON decoder creates it from a list that holds one set. */
+    @SuppressWarnings("unchecked")
+    private static P<Object> createSetPredicate(String name) {
+        return (P<Object>) Predicates.create(name, List.of(List.of(Set.of("a", "b"))));
     }
 
     @Test

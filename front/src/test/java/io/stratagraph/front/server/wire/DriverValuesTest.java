@@ -279,4 +279,11 @@ class DriverValuesTest {
         assertThat(List.of("node", "Node.js/24", "Python/3.11 aiohttp/3.13.2")).allMatch(DriverProfile::isStockDriver);
         assertThat(List.of("Mozilla/5.0 (X11; Linux x86_64)", "curl/8", "")).noneMatch(DriverProfile::isStockDriver);
     }
+
+    @ParameterizedTest
+    @CsvSource({"1.23456789012345678906E-10, 1.234567890123456789E-10", "1.5E-27, 1.5E-27", "1E-40, 1E-40"})
+    void roundsADecimalToTheScaleThatDotNetReads(BigDecimal stored, BigDecimal expected) throws IOException {
+        assertThat(transferResult(Format.GRAPH_BINARY, "app gremlin-dotnet.3.8.1", stored))
+                .isEqualTo(expected);
+    }
 }
