@@ -12,3 +12,13 @@ Found by an independent model that tested indexes.
   version also counted the reads of earlier requests, and so failed searches that did not read the key.
 - **Cost.** In `g.tx()`, a label scan or an edge scan reads twice, and fails once an element was added to its result.
 - **Test.** `TransactionSessionTest.failsASearchWhoseLaterStepsTestAChangedElement`.
+
+## Elements that the transaction had written
+
+Found by an independent model that tested that fix.
+
+- **Symptom.** A transaction set key A of a vertex, another client changed key B, and `has(A).has(B)` gave the old answer.
+- **Cause.** The stored search lacks A at both snapshots, so its results were equal. Searches by a unique value and edge scans had the same gap.
+- **Fix.** `WrittenElementComparison` reads such elements at the latest snapshot. A vertex is compared with the transaction's writes applied, an edge whole.
+- **Cost.** In `g.tx()`, each search reads again the stored elements whose written keys it tests and accepts.
+- **Test.** `WrittenElementSearchTest`.

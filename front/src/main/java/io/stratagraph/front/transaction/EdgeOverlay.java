@@ -2,6 +2,8 @@ package io.stratagraph.front.transaction;
 
 import io.stratagraph.front.read.Page;
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.PropertyOrder;
@@ -61,6 +63,19 @@ final class EdgeOverlay {
             }
             return Futures.collectAll(pages);
         });
+    }
+
+    /** Returns the query at the out-vertex of {@code key} for that edge and its parallel edges. */
+    static AdjacencyQuery createParallelEdgeQuery(EdgeKey key) {
+        return new AdjacencyQuery(
+                Direction.OUT,
+                List.of(key.label()),
+                key.inVertex(),
+                List.of(),
+                null,
+                AdjacencyQuery.NO_LIMIT,
+                AdjacencyQuery.Output.EDGES,
+                null);
     }
 
     /** Scans the whole graph for the edges that {@code query} matches; its direction, order and limit are unused. */

@@ -314,16 +314,7 @@ public final class GraphReader {
     }
 
     private CompletableFuture<List<EdgeRecord>> readEdge(EdgeKey key) {
-        AdjacencyQuery parallelEdges = new AdjacencyQuery(
-                Direction.OUT,
-                List.of(key.label()),
-                key.inVertex(),
-                List.of(),
-                null,
-                AdjacencyQuery.NO_LIMIT,
-                AdjacencyQuery.Output.EDGES,
-                null);
-        return readEdges(List.of(key.outVertex()), parallelEdges)
+        return readEdges(List.of(key.outVertex()), EdgeOverlay.createParallelEdgeQuery(key))
                 .thenCompose(pages -> pages.getFirst()
                         .mapPages(edges -> edges.stream()
                                 .filter(edge -> edge.key().equals(key))

@@ -174,6 +174,7 @@ final class VertexFinder {
                 writeState.writes().getWrittenValues().findCandidates(query.filters(), search.order);
         Isolation isolation = writeState.reads().getIsolation();
         return testCandidates(writeState, changedIds, search)
+                .thenCombine(compareWrittenVertices(writeState, changedIds, search), (changed, _) -> changed)
                 .thenCombine(
                         findStoredWhole(writeState, search, expectedCount)
                                 .thenApply(page -> trackPages(writeState.reads(), page, search, isolation)),
@@ -183,6 +184,14 @@ final class VertexFinder {
                                                 .filter(search::accepts)
                                                 .toList(),
                                         createComparator(search.order)));
+    }
+
+    private CompletableFuture<Void> compareWrittenVertices(
+            WriteState writeState, Set<ElementId> ids, VertexSearch search) {
+        return isInteractive
+                ? new WrittenElementComparison(snapshot, writeState)
+                        .compareVertices(ids, search, (hit, latest) -> compareHit(writeState.reads(), hit, latest))
+                : CompletableFuture.completedFuture(null);
     }
 
     /** Registers the tested keys of all {@code ids}, since a write of those of a rejected vertex can change the result too. */
@@ -219,7 +228,10 @@ final class VertexFinder {
         Isolation isolation = reads.getIsolation();
         CompletableFuture<Page<EdgeRecord>> firstPage = isInteractive
                 ? SearchComparison.searchAndCompare(
-                        snapshot, source -> Scan.scanEdges(source, labels, filters), EdgeRecord::equals)
+                                snapshot, source -> Scan.scanEdges(source, labels, filters), EdgeRecord::equals)
+                        .thenCombine(
+                                new WrittenElementComparison(snapshot, state).compareEdges(labels, filters),
+                                (page, _) -> page)
                 : Scan.scanEdges(snapshot, labels, filters);
         return firstPage.thenApply(page ->
                 reads.getSearches().trackPages(page, new SearchCondition(true, labels, filters, null), isolation));
@@ -238,6 +250,10 @@ final class VertexFinder {
             WriteState writeState, VertexSearch search, List<ClaimKey> claims) {
         CompletableFuture<?> checked = isInteractive
                 ? findStoredWhole(writeState, search, claims.size())
+                        .thenCompose(_ -> compareWrittenVertices(
+                                writeState,
+                                writeState.writes().getWrittenValues().findCandidates(search.query.filters(), null),
+                                search))
                 : CompletableFuture.completedFuture(null);
         return checked.thenCompose(unchanged -> writeState.readClaims(claims))
                 .thenCompose(owners -> {
