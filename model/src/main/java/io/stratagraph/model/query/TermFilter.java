@@ -25,10 +25,23 @@ public final class TermFilter {
 
     /** Throws {@code INVALID_REQUEST} if {@code operand} is invalid for {@code mode}. */
     public TermFilter(String key, String mode, String operand) {
+        this(
+                key,
+                mode,
+                operand,
+                mode.equals(CIDR_MODE) ? IpNetwork.parseCidr(operand) : new WordMatcher(mode, operand));
+    }
+
+    private TermFilter(String key, String mode, String operand, Predicate<String> matcher) {
         this.key = key;
         this.mode = mode;
         this.operand = operand;
-        this.matcher = mode.equals(CIDR_MODE) ? IpNetwork.parseCidr(operand) : new WordMatcher(mode, operand);
+        this.matcher = matcher;
+    }
+
+    /** Returns a copy that tests values with {@code replacement}. */
+    TermFilter withMatcher(Predicate<String> replacement) {
+        return new TermFilter(key, mode, operand, replacement);
     }
 
     public String getKey() {

@@ -19,6 +19,7 @@ public final class WordMatcher implements Predicate<String> {
     private static final int MAX_OPERAND_LENGTH = 32_768;
     private static final int MIN_LENGTH_FOR_ONE_EDIT = 3;
     private static final int MIN_LENGTH_FOR_TWO_EDITS = 6;
+    private static final int EXACT_TESTS_PER_COST_UNIT = 4;
 
     /** An indexed term that equals {@code text}, starts with it, or is within {@code editCount} edits of it. */
     public record TermPattern(String text, boolean isPrefix, int editCount) {
@@ -41,6 +42,7 @@ public final class WordMatcher implements Predicate<String> {
     public record Alternative(List<Predicate<Word>> conditions, List<TermPattern> patterns) {}
 
     private final List<Alternative> alternatives;
+    private final boolean isFuzzy;
 
     /** Throws {@code INVALID_REQUEST} for too many words or characters. */
     public WordMatcher(String mode, String operand) {
@@ -48,6 +50,7 @@ public final class WordMatcher implements Predicate<String> {
             throw StratagraphException.invalidRequest("search parameter '%s' has length=%d, above maxLength=%d"
                     .formatted(mode, operand.length(), MAX_OPERAND_LENGTH));
         }
+        isFuzzy = mode.equals("fuzzy");
         alternatives = Words.listSegmentations(operand).stream()
                 .map(words -> createAlternative(mode, words))
                 .toList();
@@ -59,8 +62,25 @@ public final class WordMatcher implements Predicate<String> {
 
     @Override
     public boolean test(String value) {
+        return testWords(collectWords(value));
+    }
+
+    static Set<Word> collectWords(String value) {
         Set<Word> words = new LinkedHashSet<>();
         Words.forEachWord(value, words::add);
+        return words;
+    }
+
+    /** Returns the cost of {@link #testWords} for {@code wordCount} words, in the unit of {@link Words#estimateCost}. */
+    long estimateCost(int wordCount) {
+        long testCount = (long) wordCount
+                * alternatives.stream()
+                        .mapToInt(alternative -> alternative.conditions().size())
+                        .sum();
+        return isFuzzy ? testCount : testCount / EXACT_TESTS_PER_COST_UNIT;
+    }
+
+    boolean testWords(Set<Word> words) {
         return alternatives.stream()
                 .anyMatch(alternative -> alternative.conditions().stream()
                         .allMatch(condition -> words.stream().anyMatch(condition)));

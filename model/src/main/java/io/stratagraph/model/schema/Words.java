@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Words {
     private static final int MAX_COMBINING_COUNT = 64;
+    private static final int NON_ASCII_COST = 16;
     private static final Analyzer LOWER_CASE_ANALYZER = new StandardAnalyzer();
     private static final Analyzer RULE_ANALYZER = createAnalyzer(StandardTokenizer::new);
 
@@ -114,6 +115,15 @@ public final class Words {
             tokenize(RULE_ANALYZER, text, unfolded::addToken);
             unfolded.endWord();
         }
+    }
+
+    /** Returns the cost of splitting {@code text}, in units of one ASCII character, which takes about 100 ns. */
+    public static long estimateCost(String text) {
+        long cost = 0;
+        for (int index = 0; index < text.length(); index++) {
+            cost += text.charAt(index) <= Byte.MAX_VALUE ? 1 : NON_ASCII_COST;
+        }
+        return cost;
     }
 
     /** Visits the words of all segmentations, possibly with repeats. */

@@ -61,6 +61,7 @@ public final class GraphStore implements AutoCloseable {
     private final NameDictionary names;
     private final EdgeLayouts edgeLayouts;
     private final VertexTable vertices;
+    private final SearchMatcher searchMatcher;
     private final EdgeTable edges;
     private final ClaimTable claims;
     private final MarkedVertices marks;
@@ -95,6 +96,7 @@ public final class GraphStore implements AutoCloseable {
                 loop.getRandom().nextLong(),
                 state -> metadata.writeEdgeLayouts(store, state));
         vertices = new VertexTable(loop, store, layout, names);
+        searchMatcher = new SearchMatcher(store, layout, names);
         edges = new EdgeTable(store, layout, names, edgeLayouts);
         claimExpiry = new ClaimExpiryQueue(store, layout);
         claims = new ClaimTable(store, layout, claimExpiry);
@@ -341,7 +343,7 @@ public final class GraphStore implements AutoCloseable {
     }
 
     public SearchMatcher getSearchMatcher() {
-        return new SearchMatcher(store, layout, names);
+        return searchMatcher;
     }
 
     public MarkedVertices getMarkedVertices() {

@@ -2,6 +2,7 @@ package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.query.SearchCondition;
+import io.stratagraph.model.query.WordTestBudget;
 import io.stratagraph.runtime.work.WorkClass;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,6 +16,9 @@ public final class SearchMatcher {
     private final VersionedStore store;
     private final KeyLayout layout;
     private final NameDictionary names;
+
+    /** Only one read at a time gets the large budget, since the words of a long text take tens of megabytes. */
+    private boolean isLargeBudgetInUse;
 
     SearchMatcher(VersionedStore store, KeyLayout layout, NameDictionary names) {
         this.store = store;
@@ -38,13 +42,18 @@ public final class SearchMatcher {
         return row == null || mayMatchRow(row, names, search, hasOtherValue);
     }
 
-    /** Returns whether the newest row of one of {@code rowKeys} matches. Rows that are not in memory are read off the loop, one at a time. */
-    CompletableFuture<Boolean> testNewestRows(Collection<byte[]> rowKeys, List<SearchCondition> searches) {
+    /**
+     * Returns whether the newest row of one of {@code rowKeys} may match. Rows that are not in memory, or whose texts exceed
+     * {@code budget}, are read off the loop, one at a time.
+     */
+    CompletableFuture<Boolean> testNewestRows(
+            Collection<byte[]> rowKeys, List<SearchCondition> searches, WordTestBudget budget) {
+        List<SearchCondition> loopSearches = budget.limitSearches(searches);
         List<byte[]> missingKeys = new ArrayList<>();
         for (byte[] key : rowKeys) {
             Slice row = store.findNewestRow(key);
-            if (row == null || mayMatchRow(row, names, searches)) {
-                if (row != null && !RowStub.isMarked(row)) {
+            if (row == null || mayMatchRow(row, names, loopSearches)) {
+                if (row != null && !RowStub.isMarked(row) && !budget.hasAssumedMatch()) {
                     return CompletableFuture.completedFuture(true);
                 }
                 missingKeys.add(key);
@@ -54,16 +63,25 @@ public final class SearchMatcher {
             return CompletableFuture.completedFuture(false);
         }
         NameDictionary sharedNames = names.getReadOnlyCopy();
-        return store.scanAsync(
+        boolean usesLargeBudget =
+                !isLargeBudgetInUse && searches.stream().anyMatch(search -> search.termFilter() != null);
+        List<SearchCondition> backgroundSearches =
+                (usesLargeBudget ? WordTestBudget.createLarge() : WordTestBudget.createSmall()).limitSearches(searches);
+        CompletableFuture<Boolean> result = store.scanAsync(
                 layout.getRange(KeySpace.VERTEX),
                 Long.MAX_VALUE,
                 WorkClass.COMMIT,
                 null,
                 view -> missingKeys.stream()
-                        .anyMatch(key -> mayMatchRow(Slice.of(view.getValue(key)), sharedNames, searches)));
+                        .anyMatch(key -> mayMatchRow(Slice.of(view.getValue(key)), sharedNames, backgroundSearches)));
+        if (!usesLargeBudget) {
+            return result;
+        }
+        isLargeBudgetInUse = true;
+        return result.whenComplete((_, _) -> isLargeBudgetInUse = false);
     }
 
-    /** The result is exact unless {@code row} is a {@link RowStub}. */
+    /** The result is exact unless {@code row} is a {@link RowStub}, or a {@link WordTestBudget} is exceeded. */
     static boolean mayMatchRow(Slice row, NameDictionary names, List<SearchCondition> searches) {
         return searches.stream().anyMatch(search -> mayMatchRow(row, names, search, (_, _) -> false));
     }

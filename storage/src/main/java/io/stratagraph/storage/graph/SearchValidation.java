@@ -3,6 +3,7 @@ package io.stratagraph.storage.graph;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.query.SearchCondition;
+import io.stratagraph.model.query.WordTestBudget;
 import io.stratagraph.protocol.storage.StorageMethods;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -72,33 +73,41 @@ public final class SearchValidation {
         for (int count = 0; count < MAX_SLICE_CHUNK_COUNT && !isCurrent(); count++) {
             address = store.readChunk(address, changes);
         }
+        WordTestBudget budget = WordTestBudget.createSmall();
+        List<SearchCondition> limitedSearches = budget.limitSearches(searches);
         Set<byte[]> longRowKeys = new TreeSet<>(Arrays::compareUnsigned);
         for (Change change : changes) {
-            if (!change.isDeletion() && addsMatch(change, longRowKeys)) {
+            if (!change.isDeletion() && addsMatch(change, limitedSearches, budget, longRowKeys)) {
                 return CompletableFuture.completedFuture(true);
             }
         }
-        return matcher.testNewestRows(longRowKeys, searches);
+        return matcher.testNewestRows(longRowKeys, searches, budget);
     }
 
-    /** The log lacks the value of a {@linkplain UnwrittenRows long row}, so its key is added to {@code longRowKeys} instead. */
-    private boolean addsMatch(Change change, Set<byte[]> longRowKeys) {
+    /**
+     * The log lacks the value of a {@linkplain UnwrittenRows long row}, so its key is added to {@code longRowKeys} instead. So is that of
+     * a row that may have exceeded the {@code budget} of {@code limitedSearches}.
+     */
+    private boolean addsMatch(
+            Change change, List<SearchCondition> limitedSearches, WordTestBudget budget, Set<byte[]> longRowKeys) {
         int space = change.getSpaceOrdinal(layout);
         if (space == KeySpace.OUT_EDGE.ordinal() && findsEdges && change.getTimestamp() > startTimestamp) {
             EdgeRecord edge = edgeFormat.decode(change.copyKey(), Objects.requireNonNull(change.copyAfter()));
-            return searches.stream().anyMatch(search -> search.matches(edge));
+            return limitedSearches.stream().anyMatch(search -> search.matches(edge));
         }
-        if (space != KeySpace.VERTEX.ordinal() || !mayCompleteMatch(change)) {
+        if (space != KeySpace.VERTEX.ordinal() || !mayCompleteMatch(change, limitedSearches)) {
             return false;
         }
         Slice row = Slice.of(Objects.requireNonNull(change.copyAfter()));
-        if (row.isEmpty()) {
+        boolean mayMatch = SearchMatcher.mayMatchRow(row, names, limitedSearches);
+        if (row.isEmpty() || (mayMatch && budget.hasAssumedMatch())) {
             longRowKeys.add(change.copyKey());
+            return false;
         }
-        return SearchMatcher.mayMatchRow(row, names, searches);
+        return mayMatch;
     }
 
-    private boolean mayCompleteMatch(Change change) {
+    private boolean mayCompleteMatch(Change change, List<SearchCondition> limitedSearches) {
         long header = change.getKeyHeader(layout);
         if (change.getTimestamp() <= startTimestamp && !changedHeaders.contains(header)) {
             return false;
@@ -109,7 +118,7 @@ public final class SearchValidation {
         }
         for (VertexRow fields = VertexRow.openFields(delta); fields.nextField(); ) {
             String key = fields.readName(names);
-            for (SearchCondition search : searches) {
+            for (SearchCondition search : limitedSearches) {
                 if (search.testsKey(key) && search.mayGainMatch(key, fields.decodeValues())) {
                     changedHeaders.add(header);
                     return true;

@@ -2,6 +2,7 @@ package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.Words;
 import io.stratagraph.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.List;
@@ -14,9 +15,6 @@ import java.util.function.Function;
  * timeout, so that is done on another thread before the entry is applied. No result depends on what is cached.
  */
 public final class TextKeyCache {
-    /** Costs are in units of one ASCII character, which takes about 100 ns. */
-    private static final int NON_ASCII_COST = 16;
-
     /** All {@code values} that one vertex has in the property of a text index. */
     record IndexedText(IndexDefinition index, List<Object> values) {}
 
@@ -56,15 +54,13 @@ public final class TextKeyCache {
     }
 
     static boolean exceedsCost(List<IndexedText> texts, int maxCost) {
-        int cost = 0;
+        long cost = 0;
         for (IndexedText text : texts) {
             for (Object value : text.values) {
                 if (value instanceof String string) {
-                    for (int index = 0; index < string.length(); index++) {
-                        cost += string.charAt(index) <= Byte.MAX_VALUE ? 1 : NON_ASCII_COST;
-                        if (cost > maxCost) {
-                            return true;
-                        }
+                    cost += string.length() > maxCost ? string.length() : Words.estimateCost(string);
+                    if (cost > maxCost) {
+                        return true;
                     }
                 }
             }

@@ -16,6 +16,7 @@ import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.SearchCondition;
+import io.stratagraph.model.query.TermFilter;
 import io.stratagraph.protocol.transaction.AbortReason;
 import io.stratagraph.protocol.transaction.PrepareRecord;
 import io.stratagraph.protocol.transaction.TransactionKey;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +52,9 @@ class SearchIsolationTest {
 
     /** Matches nothing. */
     private static final SearchCondition OTHER_SEARCH = createSearch(PropertyFilter.of(KEY, Operator.EQ, -1L));
+
+    private static final SearchCondition WORD_SEARCH =
+            new SearchCondition(false, List.of(LABEL), List.of(), null, new TermFilter("text", "words", "fox"));
 
     private final StorageCluster cluster = new StorageCluster(1);
     private final StorageClient client = cluster.addClient();
@@ -275,6 +280,48 @@ class SearchIsolationTest {
         prepareWrites.run();
         assertPrepared(startSearch(0, searcher, FLAGGED_SEARCH));
         prepareWrites.run();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 100, false", "1, 100000, true", "200, 100, true"})
+    void assumesThatAPendingWriteOfMuchTextMatchesAWordSearch(int valueCount, int wordCount, boolean conflicts) {
+        TransactionKey writer = client.createKey();
+        Mutation[] writes = createTexts(valueCount, wordCount, "other");
+        assertPrepared(startSearch(0, writer, OTHER_SEARCH, writes));
+
+        assertThat(cluster.await(startSearch(0, client.createKey(), WORD_SEARCH)))
+                .isInstanceOf(conflicts ? Aborted.class : Prepared.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, false", "100000, true"})
+    void assumesThatALongTextMatchesAPendingWordSearch(int wordCount, boolean conflicts) {
+        assertPrepared(startSearch(0, client.createKey(), WORD_SEARCH));
+
+        assertThat(cluster.await(startSearch(0, client.createKey(), OTHER_SEARCH, createTexts(1, wordCount, "other"))))
+                .isInstanceOf(conflicts ? Aborted.class : Prepared.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 100000, fox", "1, 100000, other", "200, 100, fox", "200, 100, other"})
+    void testsCommittedTextsOfAnyLengthExactly(int valueCount, int wordCount, String lastWord) {
+        List<TransactionKey> searchers = List.of(client.createKey(), client.createKey());
+        client.commit(createTexts(valueCount, wordCount, lastWord));
+
+        for (TransactionKey searcher : searchers) {
+            assertThat(cluster.await(startSearch(0, searcher, WORD_SEARCH)))
+                    .isInstanceOf(lastWord.equals("fox") ? Aborted.class : Prepared.class);
+            cluster.runForMillis(200);
+        }
+    }
+
+    /** Returns {@code valueCount} new vertices with distinct texts. Only the last has {@code lastWord}. */
+    private Mutation[] createTexts(int valueCount, int wordCount, String lastWord) {
+        return IntStream.rangeClosed(1, valueCount)
+                .mapToObj(index -> "word ".repeat(wordCount) + (index == valueCount ? lastWord : index))
+                .map(text -> new Mutation.CreateVertex(new VertexRecord(
+                        cluster.allocateVertexId(0), LABEL, Map.of("text", List.of(PropertyValue.of(text))))))
+                .toArray(Mutation[]::new);
     }
 
     private static SearchCondition createSearch(PropertyFilter... filters) {

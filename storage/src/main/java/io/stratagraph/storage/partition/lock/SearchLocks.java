@@ -4,6 +4,7 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.query.SearchCondition;
+import io.stratagraph.model.query.WordTestBudget;
 import io.stratagraph.storage.partition.state.PartitionState;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Blind writes of one vertex commit in any order, and each may supply a part of a match. A property write is therefore tested
  * together with the stored row and all other pending writes: each tested key may take its values from any of them.
+ *
+ * <p>Each call has one {@link WordTestBudget}, so a write of more text than that conflicts with every word search of its label and key.
  */
 public final class SearchLocks {
     private final Map<PendingTransaction, List<SearchCondition>> searchesByHolder = new LinkedHashMap<>();
@@ -41,7 +44,10 @@ public final class SearchLocks {
 
     /** Returns a pending transaction that may add a match to one of {@code searches}, or null. */
     public @Nullable PendingTransaction findWriter(List<SearchCondition> searches) {
-        for (SearchCondition search : searches) {
+        if (searches.isEmpty()) {
+            return null;
+        }
+        for (SearchCondition search : WordTestBudget.createSmall().limitSearches(searches)) {
             for (PendingTransaction pending : locks.getAll()) {
                 if (mayAddMatch(pending.prepared.getMutations(), pending.footprints, search)) {
                     return pending;
@@ -55,12 +61,16 @@ public final class SearchLocks {
      * It ignores those that commit below {@code minCommitTimestamp} or not at all. */
     public @Nullable PendingTransaction findSearcher(
             List<Mutation> mutations, List<Footprint> footprints, long minCommitTimestamp) {
+        if (searchesByHolder.isEmpty()) {
+            return null;
+        }
+        WordTestBudget budget = WordTestBudget.createSmall();
         for (Map.Entry<PendingTransaction, List<SearchCondition>> held : searchesByHolder.entrySet()) {
             if (held.getKey().prepared.getRecord().getMaxSearchCommitTimestamp() < minCommitTimestamp) {
                 continue;
             }
             for (SearchCondition search : held.getValue()) {
-                if (mayAddMatch(mutations, footprints, search)) {
+                if (mayAddMatch(mutations, footprints, budget.limitSearch(search))) {
                     return held.getKey();
                 }
             }

@@ -2,6 +2,7 @@ package io.stratagraph.storage.partition.lock;
 
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.query.SearchCondition;
+import io.stratagraph.model.query.WordTestBudget;
 import io.stratagraph.protocol.transaction.TransactionKey;
 import java.util.HashMap;
 import java.util.List;
@@ -45,12 +46,13 @@ public final class WaitingWriters {
 
     /** Returns whether a writer that is older than {@code key} may add a match to one of {@code searches}. */
     public boolean excludesSearch(TransactionKey key, List<SearchCondition> searches) {
-        return !writers.isEmpty()
-                && !searches.isEmpty()
-                && streamOlderWriters(key)
-                        .anyMatch(writer -> searches.stream()
-                                .anyMatch(search ->
-                                        searchLocks.mayAddMatch(writer.mutations, writer.footprints, search)));
+        if (writers.isEmpty() || searches.isEmpty()) {
+            return false;
+        }
+        List<SearchCondition> limitedSearches = WordTestBudget.createSmall().limitSearches(searches);
+        return streamOlderWriters(key)
+                .anyMatch(writer -> limitedSearches.stream()
+                        .anyMatch(search -> searchLocks.mayAddMatch(writer.mutations, writer.footprints, search)));
     }
 
     /** Returns one of {@code footprints} whose reads a writer that is older than {@code key} invalidates, or null. */
