@@ -7,9 +7,11 @@ Found by an independent model that tested the drivers.
 - **Cause.** The driver's GraphBinary serializer reads the 96-bit mantissa as signed, and its deserializer multiplies by 10^-scale as a `decimal`.
   `P.Within` unwraps only a non-generic `ICollection`, which `HashSet<T>` is not, so it sends a list that holds the set.
 - **Fix.** `DotNetValues`. A GraphBinary decimal with more than 20 significant digits is refused, also in bindings, map keys and strategies.
-  Results are rounded to scale 28. A lone set in `within` or `without` stands for its members, as it already did over GraphBinary.
+  Results are rounded to scale 28. Over GraphSON, a lone collection in `within` or `without` is refused.
+- **Rejected.** Unwrapping that collection. A `HashSet<string>` arrives as an untyped array, just like a list that is meant as the only member,
+  and a `HashSet<Guid>` as strings that equal no UUID.
 - **Not possible.** Restoring the number: each overflowed mantissa is also the correct encoding of another decimal. The check therefore
   misses a mantissa within 10^20 of 2^96, such as that of `decimal.MaxValue`, which has the same bytes as `-1m`.
 - **Cost.** A correctly sent decimal of 21 to 29 digits, such as `100m / 3`, is refused too.
-- **Tests.** `DriverArgumentCheckTest.refusesADecimalOfDotNetThatMayHaveOverflowed` and `comparesWithTheMembersOfASetOfDotNet`;
+- **Tests.** `DriverArgumentCheckTest.refusesADecimalOfDotNetThatMayHaveOverflowed` and `refusesASetOfDotNetThatArrivesAsOneMember`;
   `DriverValuesTest.roundsADecimalToTheScaleThatDotNetReads`.

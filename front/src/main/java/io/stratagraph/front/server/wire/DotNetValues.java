@@ -3,9 +3,8 @@ package io.stratagraph.front.server.wire;
 import io.stratagraph.model.StratagraphException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
-import java.util.Set;
 import org.apache.tinkerpop.gremlin.process.traversal.Contains;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.jspecify.annotations.Nullable;
@@ -31,14 +30,14 @@ final class DotNetValues {
         }
     }
 
-    /** The driver sends {@code within(hashSet)} as a list that holds the set. Only the GraphBinary decoder unwraps that. */
-    @SuppressWarnings("unchecked")
-    static void unwrapSetOperand(P<?> predicate) {
+    /** Over GraphSON, the driver sends {@code within(hashSet)} like {@code within([list])}, and the members without their types. */
+    static void checkMembers(P<?> predicate) {
         if (predicate.getBiPredicate() instanceof Contains
                 && predicate.getValue() instanceof List<?> operands
                 && operands.size() == 1
-                && operands.getFirst() instanceof Set<?> members) {
-            ((P<Object>) predicate).setValue(new ArrayList<>(members));
+                && operands.getFirst() instanceof Collection) {
+            throw StratagraphException.invalidRequest(
+                    "over GraphSON, the .NET driver sends a HashSet or a LINQ query in Within() or Without() as one member; pass its ToList(), or use Eq() or Neq() to compare with one collection");
         }
     }
 

@@ -19,7 +19,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.util.ConnectiveP;
 import org.apache.tinkerpop.gremlin.util.Tokens;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses a request that its driver has probably sent differently from what the program meant, or corrects it in place. */
+/** Refuses a request that its driver has probably sent differently from what the program meant. */
 public final class DriverArgumentCheck {
     private static final List<Set<?>> DRIVER_OBJECT_FIELDS =
             List.of(Set.of("typeName", "elementName"), Set.of("sourceInstructions", "stepInstructions"));
@@ -112,7 +112,7 @@ public final class DriverArgumentCheck {
             case NotP<?> negation -> checkValue(negation.negate());
             case P<?> predicate -> {
                 if (wrapsSetOperands) {
-                    DotNetValues.unwrapSetOperand(predicate);
+                    DotNetValues.checkMembers(predicate);
                 }
                 checkValue(predicate.getValue());
             }

@@ -1,6 +1,5 @@
 package io.stratagraph.front.server.wire;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,7 +24,6 @@ import org.apache.tinkerpop.gremlin.process.traversal.strategy.decoration.Subgra
 import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DriverArgumentCheckTest {
@@ -122,27 +120,26 @@ class DriverArgumentCheckTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"within, true", "without, false"})
-    void comparesWithTheMembersOfASetOfDotNet(String name, boolean acceptsMember) {
-        for (String userAgent : List.of(DOTNET, GO)) {
-            P<Object> plain = createSetPredicate(name);
-            P<Object> nested = P.not(createSetPredicate(name)).and(P.neq("z"));
+    @ValueSource(strings = {"within", "without"})
+    void refusesASetOfDotNetThatArrivesAsOneMember(String name) {
+        for (Object members : List.of(List.of("a", "b"), Set.of("a", "b"))) {
+            P<?> predicate = Predicates.create(name, List.of(List.of(members)));
+            for (P<?> nested :
+                    List.of(predicate, P.not(predicate), Predicates.create("or", List.of(P.eq(1), predicate)))) {
+                Bytecode bytecode =
+                        g.V().where(__.has("name", nested)).asAdmin().getBytecode();
+                assertThatThrownBy(() -> checkRequest(DOTNET, bytecode, Map.of()))
+                        .hasMessageContaining("ToList()");
+                checkBinaryRequest(DOTNET, bytecode, Map.of());
+                checkRequest(GO, bytecode, Map.of());
+            }
             checkRequest(
-                    userAgent,
-                    g.V().has("a", plain).where(__.has("b", nested)).asAdmin().getBytecode(),
+                    DOTNET,
+                    g.V().has("name", Predicates.create(name, List.of(members)))
+                            .asAdmin()
+                            .getBytecode(),
                     Map.of());
-
-            Object member = userAgent.equals(DOTNET) ? "a" : Set.of("a", "b");
-            assertThat(plain.test(member)).isEqualTo(acceptsMember);
-            assertThat(plain.test("c")).isEqualTo(!acceptsMember);
-            assertThat(nested.test(member)).isEqualTo(!acceptsMember);
         }
-    }
-
-    /** Returns the predicate as the GraphSON decoder creates it from a list that holds one set. */
-    @SuppressWarnings("unchecked")
-    private static P<Object> createSetPredicate(String name) {
-        return (P<Object>) Predicates.create(name, List.of(List.of(Set.of("a", "b"))));
     }
 
     @Test
