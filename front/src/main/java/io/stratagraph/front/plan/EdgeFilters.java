@@ -11,18 +11,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code nodes} after a read of edges, evaluated on one edge, its neighbor and their property values without any read. */
-public record EdgeFilters(List<PlanNode> nodes, boolean isPartial) implements EdgeTest {
+public record EdgeFilters(List<PlanNode> nodes, boolean isAggregated) implements EdgeTest {
     public static final EdgeFilters NONE = new EdgeFilters(List.of(), false);
 
     /** The position of a traverser at a vertex whose record is not known. */
     private static final Object UNKNOWN_VERTEX = new Object();
 
-    /**
-     * Returns the test for {@code steps}, which follow a read of edges to the end of its plan.
-     *
-     * @param mayParentTest whether a step after that plan may test its results
-     */
-    public static EdgeFilters of(List<PlanNode> steps, boolean mayParentTest) {
+    /** Returns the test for {@code steps}, which follow a read of edges. */
+    public static EdgeFilters of(List<PlanNode> steps) {
         List<PlanNode> nodes = new ArrayList<>();
         int index = 0;
         for (; index < steps.size() && isEvaluable(steps.get(index)); index++) {
@@ -33,15 +29,11 @@ public record EdgeFilters(List<PlanNode> nodes, boolean isPartial) implements Ed
         while (!nodes.isEmpty() && !(nodes.getLast() instanceof PlanNode.Filter)) {
             nodes.removeLast();
         }
-        for (PlanNode node : steps.subList(index, steps.size())) {
-            if (node instanceof PlanNode.Reduce reduce && reduce.reduction() != Reduction.FOLD) {
-                return new EdgeFilters(nodes, false);
-            }
-            if (Plans.containsNode(node, EdgeFilters::isTest)) {
-                return new EdgeFilters(nodes, true);
-            }
-        }
-        return new EdgeFilters(nodes, mayParentTest);
+        return new EdgeFilters(
+                nodes,
+                index < steps.size()
+                        && steps.get(index) instanceof PlanNode.Reduce reduce
+                        && reduce.reduction() != Reduction.FOLD);
     }
 
     private static boolean isEvaluable(PlanNode node) {
@@ -64,16 +56,8 @@ public record EdgeFilters(List<PlanNode> nodes, boolean isPartial) implements Ed
                 || node instanceof PlanNode.MergeRows;
     }
 
-    /** The test for the existence of a vertex has an empty filter. */
-    private static boolean isTest(PlanNode node) {
-        return node instanceof PlanNode.Has has
-                ? !has.filter().isEmpty()
-                : (node instanceof PlanNode.Filter && !(node instanceof PlanNode.Load))
-                        || (node instanceof PlanNode.Branch branch && branch.selector() != null);
-    }
-
     public boolean isEmpty() {
-        return nodes.isEmpty() && !isPartial;
+        return nodes.isEmpty() && !isAggregated;
     }
 
     @Override

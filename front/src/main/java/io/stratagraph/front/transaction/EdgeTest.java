@@ -41,8 +41,8 @@ public interface EdgeTest {
         return List.of();
     }
 
-    /** Returns whether further steps, which {@link #testEdge} omits, may test the edges or values that derive from them. */
-    default boolean isPartial() {
+    /** Returns whether the later steps use only the count, sum, mean or an extreme of what passes this test. */
+    default boolean isAggregated() {
         return false;
     }
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * but one may be the look-up of an upsert. That depends on the steps after it, and on the edges that the transaction adds:
  *
  * <ul>
- *   <li>It is none if the added edge fails those steps, or if an edge of the result passes all of them.
+ *   <li>It is none if the added edge fails those steps, or if they only aggregate a result of which an edge passes.
  *   <li>It is one if the added edge passes and no edge of the result does. The range that the filters accept is then validated.
  *   <li>Otherwise the edges between the two vertices of the added edge are validated, among which an equal request adds its own.
  * </ul>
@@ -65,10 +65,11 @@ final class WindowReads {
             @Nullable EdgeRecord lastEdge,
             boolean isEmpty,
             List<EdgeRecord> edges) {
-        boolean hasMatch = edges.isEmpty()
-                ? !isEmpty && (query.output() == AdjacencyQuery.Output.COUNT || laterFilters.equals(EdgeTest.NONE))
+        boolean isCount = query.output() == AdjacencyQuery.Output.COUNT;
+        boolean hasMatch = isCount
+                ? !isEmpty
                 : edges.stream().anyMatch(edge -> laterFilters.testEdge(edge, null) == Verdict.PASSES);
-        if (hasMatch && !laterFilters.isPartial()) {
+        if (hasMatch && (isCount || query.getSummarizedKey() != null || laterFilters.isAggregated())) {
             return;
         }
         AdjacencyQuery narrowed = new AdjacencyQuery(

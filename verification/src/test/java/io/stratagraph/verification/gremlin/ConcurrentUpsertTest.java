@@ -193,12 +193,14 @@ class ConcurrentUpsertTest {
             RECENT.where(inV().hasLabel('payee')).count()                              | false | true
             RECENT.has('reference', regex('^r'))                                       | false | true
             RECENT.values('time').fold().any(gt(1))                                    | false | true
+            NEWEST.values('reference')                                                 | false | true
+            NEWEST.groupCount().by('reference').select('r1')                           | false | true
+            map(NEWEST.fold()).unfold().has('reference', 'r1')                         | false | true
             local(NEWEST).has('reference', 'r1')                                       | false | true
             NEWEST.where(math('_ * 2').by('amount').is(100))                           | false | true
             NEWEST.has('amount', gt(1000))                                             | true  | true
             NEWEST.has('time', gt(0)).count()                                          | true  | true
             NEWEST.values('time').sum()                                                | true  | true
-            NEWEST.values('time')                                                      | true  | true
             RECENT.count()                                                             | true  | true
             RECENT.inV().has('flagged', true)                                          | true  | true
             NEWEST.where(otherV().values('kind').is('mule'))                           | true  | true

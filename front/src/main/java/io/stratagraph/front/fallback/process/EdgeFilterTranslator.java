@@ -14,9 +14,7 @@ import java.util.Set;
 import org.apache.tinkerpop.gremlin.process.traversal.NotP;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
-import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.step.TraversalParent;
-import org.apache.tinkerpop.gremlin.process.traversal.step.branch.ChooseStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.AndStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.DedupGlobalStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.FilterStep;
@@ -52,9 +50,7 @@ final class EdgeFilterTranslator {
     private EdgeFilterTranslator() {}
 
     static EdgeTest translateLaterSteps(Step<?, ?> read) {
-        Traversal.Admin<?, ?> traversal = read.getTraversal();
-        EdgeFilters filters = EdgeFilters.of(
-                translateSteps(read.getNextStep()), !traversal.isRoot() && !StepPatterns.isExistenceTest(traversal));
+        EdgeFilters filters = EdgeFilters.of(translateSteps(read.getNextStep()));
         return filters.isEmpty() ? EdgeTest.NONE : filters;
     }
 
@@ -65,7 +61,7 @@ final class EdgeFilterTranslator {
             if (endpoint != null) {
                 nodes.add(endpoint);
             } else if (StepEffects.hasEffects(step)) {
-                addOpaqueStep(step, nodes);
+                nodes.add(OPAQUE_STEP);
             } else {
                 addStep(step, nodes);
             }
@@ -102,14 +98,7 @@ final class EdgeFilterTranslator {
                     MinGlobalStep<?> _,
                     MaxGlobalStep<?> _ -> nodes.add(new PlanNode.Reduce(Reduction.COUNT));
             case FilterStep<?> _ -> nodes.add(OPAQUE_FILTER);
-            default -> addOpaqueStep(step, nodes);
-        }
-    }
-
-    private static void addOpaqueStep(Step<?, ?> step, List<PlanNode> nodes) {
-        nodes.add(OPAQUE_STEP);
-        if (StepEffects.containsStep(step, nested -> nested instanceof FilterStep || nested instanceof ChooseStep)) {
-            nodes.add(OPAQUE_FILTER);
+            default -> nodes.add(OPAQUE_STEP);
         }
     }
 

@@ -148,8 +148,7 @@ public final class PushdownRules {
         if (draft.limit == AdjacencyQuery.NO_LIMIT) {
             if (draft.output == Output.EDGES) {
                 draft.filter = takeFilters(next, draft.filter, false);
-                draft.laterFilters =
-                        EdgeFilters.of(plan.subList(next, plan.size()), !usage.isRoot() && usage.resultLimit() > 1);
+                draft.laterFilters = EdgeFilters.of(plan.subList(next, plan.size()));
             }
             draft.neighbor = draft.neighbor == null ? takeNeighbor(draft, next) : draft.neighbor;
             planOrder(draft, next, hasSingleInput && expand.queries().size() == 1);
