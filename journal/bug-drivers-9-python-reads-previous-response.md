@@ -18,7 +18,17 @@ A delay in the network still goes unnoticed; only a ping for every request would
 **Rejected.** Closing the connection when a second request arrives: the driver never reconnects, and a response that was already sent goes unnoticed.
 Converting every type that the driver lacks: that leaves the timeout.
 
-**Cost.** One more round trip for those responses to Python. `autoping=False` no longer works. The bytecode of `g.tx()` is not covered, because the report of a failed commit relies on an unread
-response. Neither is a driver whose user agent is disabled, which looks like other clients that do send concurrent requests.
+**The second version broke `autoping=False`,** with which the driver decodes a ping's payload as a message and sends no pong. No timer can tell that
+driver from one that has stopped reading. An empty partial message as the payload would end the driver's iterator, and so hide all results. Until a connection's first
+pong, the results now go ahead in a partial message, and the payload is the final one. Once a driver has sent more requests than there were messages before
+the first ping, and still no pong, it gets no more pings. A payload has 125 bytes, so an error before that has 88 characters, and over GraphSON is a `KeyError` with 57.
+
+That version also left out the bytecode of `g.tx()`. Only the responses to the commit and the close must bypass the gate, for the report of a failed commit.
+
+**Cost.** One more round trip for those responses to Python.
+
+**Open.** A final message that the network delays past the timeout has left the server, and the driver accepts it under the id of the earlier request, which it
+never forgets. A ping before every response would only move that delay behind the pong. A driver without `autoping` or without its user agent is not protected either; the latter looks like
+clients that do send concurrent requests. `KnownDriverIssuesTest.endsNoPythonRequestWithAResponseThatTheNetworkDelayed` is expected to fail.
 
 **Tests.** `AbandonedResponseTest`, and `DriverValuesTest.sendsPythonNoDateThatItWouldRoundPastItsLastYear`.

@@ -1,6 +1,7 @@
 package io.stratagraph.front.server;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
@@ -16,8 +17,19 @@ import org.jspecify.annotations.Nullable;
  * Its next request then ends at the first final message, without results or an error, and so does every later one. The driver
  * sends one request at a time and responds to a ping only while it reads. So a final message that it might not read waits for a
  * pong, and a new request discards what remains of the previous response.
+ *
+ * <p>With {@code autoping=False}, the driver sends no pong, and decodes the payload of a ping as a message. Until its first pong,
+ * that payload is therefore a copy of the final message, which ends the response for such a driver.
  */
 final class PythonResponseGate {
+    /** The end of a response. Its buffer is on the heap, and needs no release. */
+    interface FinalMessage {
+        /** Sends the results of this message as a partial one, and returns the remainder in at most 125 bytes. */
+        byte[] reduceToPingPayload();
+
+        WebSocketFrame createFrame();
+    }
+
     /** A single message that is ready sooner is sent without a ping, because a shorter read timeout is unusable. */
     private static final long MIN_READ_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -29,8 +41,15 @@ final class PythonResponseGate {
     private final BufferAccount memory;
     private final PauseDetector pauses;
 
-    /** Identifies the current request, and is the payload of its ping. */
+    /** Identifies the current request. */
     private long requestNumber;
+
+    private byte[] pingPayload = {};
+    private boolean hasReceivedPong;
+    private long partialCount;
+
+    /** A driver that responds to pings reads the first one by the end of this request, even if it fails on every message before it. */
+    private long lastRequestBeforePong = Long.MAX_VALUE;
 
     private long requestStartNanos;
     private long pingNanos;
@@ -63,27 +82,52 @@ final class PythonResponseGate {
         return ++requestNumber;
     }
 
-    /** Writes {@code frame} of the response to the request {@code number}, now, after a pong, or never. */
-    void sendFrame(long number, WebSocketFrame frame, boolean isFinal) {
-        if (number != requestNumber || !connection.isOpen()) {
+    /** Writes a partial message of the response to the request {@code number}, unless that is discarded. */
+    void sendPartial(long number, WebSocketFrame frame) {
+        if (isDiscarded(number)) {
             frame.release();
-        } else if (!isFinal) {
-            hasSentPartial = true;
-            connection.write(frame);
-        } else if (hasSentPartial
-                || hasUnreadMessages
-                || pauses.hasPausedSince(requestStartNanos - PAUSE_RECOVERY_NANOS)
-                || loop.getNanos() - requestStartNanos >= MIN_READ_TIMEOUT_NANOS) {
-            holdFrame(frame);
         } else {
-            isResponseComplete = true;
+            hasSentPartial = true;
+            partialCount++;
             connection.write(frame);
         }
     }
 
+    /** Writes the final message of the response to the request {@code number}: now, after a pong, or never. */
+    void sendFinal(long number, FinalMessage message) {
+        if (isDiscarded(number)) {
+            return;
+        }
+        boolean ignoresPings = !hasReceivedPong && requestNumber > lastRequestBeforePong;
+        if (ignoresPings || !mayHaveStoppedReading()) {
+            isResponseComplete = true;
+            connection.write(message.createFrame());
+            return;
+        }
+        if (hasReceivedPong) {
+            pingPayload = ByteBufUtil.getBytes(Unpooled.copyLong(requestNumber));
+        } else {
+            pingPayload = message.reduceToPingPayload();
+            lastRequestBeforePong = Math.min(lastRequestBeforePong, requestNumber + partialCount + 1);
+        }
+        holdFrame(message.createFrame());
+    }
+
+    private boolean isDiscarded(long number) {
+        return number != requestNumber || !connection.isOpen();
+    }
+
+    private boolean mayHaveStoppedReading() {
+        return hasSentPartial
+                || hasUnreadMessages
+                || pauses.hasPausedSince(requestStartNanos - PAUSE_RECOVERY_NANOS)
+                || loop.getNanos() - requestStartNanos >= MIN_READ_TIMEOUT_NANOS;
+    }
+
     void handlePong(ByteBuf payload) {
+        hasReceivedPong = true;
         WebSocketFrame frame = heldFrame;
-        if (frame == null || !payload.equals(Unpooled.copyLong(requestNumber))) {
+        if (frame == null || !payload.equals(Unpooled.wrappedBuffer(pingPayload))) {
             return;
         }
         if (pauses.hasPausedSince(pingNanos)) {
@@ -108,7 +152,7 @@ final class PythonResponseGate {
 
     private void sendPing() {
         pingNanos = loop.getNanos();
-        connection.write(new PingWebSocketFrame(Unpooled.copyLong(requestNumber)));
+        connection.write(new PingWebSocketFrame(Unpooled.wrappedBuffer(pingPayload)));
     }
 
     private void holdFrame(WebSocketFrame frame) {

@@ -25,6 +25,7 @@ import io.stratagraph.front.server.access.Login;
 import io.stratagraph.front.server.wire.DriverArgumentCheck;
 import io.stratagraph.front.server.wire.DriverProfile;
 import io.stratagraph.front.server.wire.GraphSonFormat;
+import io.stratagraph.front.server.wire.PingMessages;
 import io.stratagraph.front.server.wire.RequestHeader;
 import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireRequest;
@@ -34,6 +35,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.tinkerpop.gremlin.process.traversal.GraphOp;
 import org.apache.tinkerpop.gremlin.util.Tokens;
+import org.apache.tinkerpop.gremlin.util.message.ResponseStatusCode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -194,11 +196,10 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
         FrameResponder responder = new FrameResponder(format, request.id(), bytecode, text);
         responder.sendsUnreadableError =
                 driver.language() == DriverProfile.Language.PYTHON && request.isOperation(GraphOp.TX_COMMIT);
-        if (request.arguments().get(Tokens.ARGS_SESSION) == null
-                || request.operation().equals(Tokens.OPS_EVAL)) {
-            // The bytecode of g.tx() has a connection of its own, on which CommitFailureGuard relies on unread
-            // responses.
-            responder.useResponseGate();
+        responder.useResponseGate();
+        if (request.isOperation(GraphOp.TX_COMMIT) || request.operation().equals(Tokens.OPS_CLOSE)) {
+            // CommitFailureGuard relies on the driver reading these responses late.
+            responder.requestNumber = 0;
         }
         Login login = Objects.requireNonNull(gate.getLogin());
         if (!login.isValid()) {
@@ -242,6 +243,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     }
 
     private final class FrameResponder extends Responder {
+        private final WireFormat format;
         private final boolean text;
 
         /** Set for a commit of the Python driver; see {@link CommitFailureGuard}. */
@@ -252,6 +254,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
 
         FrameResponder(WireFormat format, UUID requestId, boolean asTraversers, boolean text) {
             super(format, driver, requestId, asTraversers);
+            this.format = format;
             this.text = text && format instanceof GraphSonFormat;
         }
 
@@ -272,25 +275,49 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
 
         @Override
         void send(ByteBuf message) {
-            sendFrame(createFrame(message), false);
+            if (responseGate == null || requestNumber == 0) {
+                connection.write(createFrame(message));
+            } else {
+                responseGate.sendPartial(requestNumber, createFrame(message));
+            }
         }
 
         @Override
         void sendFinal(ByteBuf message) {
-            sendFrame(createFrame(message), true);
+            endResponse(message, ResponseStatusCode.NO_CONTENT, "");
         }
 
         @Override
         void sendError(ClientError error) {
-            sendFinal(sendsUnreadableError ? encodeUnreadable(error) : encodeError(error));
+            endResponse(
+                    sendsUnreadableError ? encodeUnreadable(error) : encodeError(error),
+                    error.status(),
+                    error.message());
         }
 
-        private void sendFrame(WebSocketFrame frame, boolean isFinal) {
+        /** {@code status} and {@code statusText} are what remains of {@code message} without its results. */
+        private void endResponse(ByteBuf message, ResponseStatusCode status, String statusText) {
             if (responseGate == null || requestNumber == 0) {
-                connection.write(frame);
-            } else {
-                responseGate.sendFrame(requestNumber, frame, isFinal);
+                connection.write(createFrame(message));
+                return;
             }
+            responseGate.sendFinal(requestNumber, new PythonResponseGate.FinalMessage() {
+                private ByteBuf remainder = message;
+
+                @Override
+                public byte[] reduceToPingPayload() {
+                    if (status.isSuccess() && PingMessages.tryMarkPartial(format, message)) {
+                        send(message);
+                        remainder = encodeStatus(status);
+                    }
+                    return PingMessages.encodeStatus(format, getRequestId(), status, statusText);
+                }
+
+                @Override
+                public WebSocketFrame createFrame() {
+                    return FrameResponder.this.createFrame(remainder);
+                }
+            });
         }
 
         private WebSocketFrame createFrame(ByteBuf message) {

@@ -1,38 +1,33 @@
 package io.stratagraph.verification.gremlin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.verification.cluster.TestCluster;
 import io.stratagraph.verification.faults.cluster.Commands;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.WebSocket;
 import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.UUID;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletionStage;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
+import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The Python driver takes the first final message that it reads for the end of its request, whatever the message's id. */
 @Tag("cluster")
 class AbandonedResponseTest {
-    private static final ObjectMapper MAPPER = new ObjectMapper();
     private static final String THREE_MESSAGES = "g.with('batchSize', 1).inject(1, 2, 3)";
     private static final String ENDLESS_READ =
             "g.with('evaluationTimeout', %d).inject(1).repeat(identity()).until(is(2))";
+
+    private static final GraphTraversalSource SOURCE = EmptyGraph.instance().traversal();
 
     private static TestCluster cluster;
 
@@ -48,7 +43,7 @@ class AbandonedResponseTest {
 
     @Test
     void endsNoRequestWithTheResponseThatFollowsAnUndecodableMessage() throws Exception {
-        try (SequentialClient client = new SequentialClient()) {
+        try (PythonClient client = new PythonClient(cluster.getEndpoint(0))) {
             String completeId = client.sendScript(THREE_MESSAGES);
             assertThat(client.readFinalMessageId()).isEqualTo(completeId);
 
@@ -67,8 +62,8 @@ class AbandonedResponseTest {
 
     @Test
     void endsNoRequestWithTheResponseToOneThatWaitedForAPausedServer() throws Exception {
-        try (SequentialClient client = new SequentialClient();
-                SequentialClient observer = new SequentialClient()) {
+        try (PythonClient client = new PythonClient(cluster.getEndpoint(0));
+                PythonClient observer = new PythonClient(cluster.getEndpoint(0))) {
             for (int count = 0; count < 200; count++) {
                 client.sendScript("g.inject(5)");
                 client.readFinalMessageId();
@@ -91,10 +86,10 @@ class AbandonedResponseTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void endsNoRequestWithAResponseThatWasReadyAfterTheReadTimeout(boolean usesSession) throws Exception {
-        try (SequentialClient client = new SequentialClient();
-                SequentialClient observer = new SequentialClient()) {
+        try (PythonClient client = new PythonClient(cluster.getEndpoint(0));
+                PythonClient observer = new PythonClient(cluster.getEndpoint(0))) {
             if (usesSession) {
-                client.arguments.put("session", UUID.randomUUID().toString());
+                client.useSession();
             }
             client.sendScript(ENDLESS_READ.formatted(200));
             observer.sendScript(ENDLESS_READ.formatted(1_000));
@@ -105,6 +100,47 @@ class AbandonedResponseTest {
         }
     }
 
+    @Test
+    void endsNoBytecodeOfATransactionWithAResponseThatWasReadyAfterTheReadTimeout() throws Exception {
+        try (PythonClient client = new PythonClient(cluster.getEndpoint(0));
+                PythonClient observer = new PythonClient(cluster.getEndpoint(0))) {
+            client.useSession();
+            client.sendBytecode(SOURCE.with("evaluationTimeout", 200)
+                    .inject(1)
+                    .repeat(__.identity())
+                    .until(__.is(2)));
+            observer.sendScript(ENDLESS_READ.formatted(1_000));
+            observer.readFinalMessageId();
+
+            String requestId = client.sendBytecode(SOURCE.inject(5));
+            assertThat(client.readFinalMessageId()).isEqualTo(requestId);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+    void completesEachResponseWithAndWithoutAutoping(boolean usesAutoping, boolean usesGraphSon) throws Exception {
+        try (PythonClient client = new PythonClient(cluster.getEndpoint(0), usesAutoping, usesGraphSon)) {
+            for (int count = 0; count < 10; count++) {
+                assertThat(client.submitScript(THREE_MESSAGES)).containsExactly(1, 2, 3);
+                assertThat(client.submitScript("g.inject(4)")).containsExactly(4);
+                assertThat(client.submitScript("g.inject(4).is(5)")).isEmpty();
+            }
+            assertThatThrownBy(() -> client.submitScript(ENDLESS_READ.formatted(100)))
+                    .hasMessage("596: RETRYABLE: the request did not finish within evaluationTimeout=100 ms");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, '596: RETRYABLE: the request'", "true, 'KeyError: RETRYABLE: the request'"})
+    void reportsASlowFirstErrorWithoutAutoping(boolean usesGraphSon, String expectedPrefix) throws Exception {
+        try (PythonClient client = new PythonClient(cluster.getEndpoint(0), false, usesGraphSon)) {
+            assertThatThrownBy(() -> client.submitScript(ENDLESS_READ.formatted(100)))
+                    .hasMessageStartingWith(expectedPrefix);
+            assertThat(client.submitScript("g.inject(4)")).containsExactly(4);
+        }
+    }
+
     private static void sendSignal(String signal) throws IOException, InterruptedException {
         Commands.runTool(
                 "sh",
@@ -112,62 +148,5 @@ class AbandonedResponseTest {
                 "kill -s %s %d"
                         .formatted(
                                 signal, cluster.getCluster().getNode("front1").pid()));
-    }
-
-    /** Like the Python driver, responds to pings only while it reads a message. */
-    private static final class SequentialClient implements WebSocket.Listener, AutoCloseable {
-        private final BlockingQueue<String> messages = new LinkedBlockingQueue<>();
-        private final Map<String, String> arguments = new HashMap<>();
-        private final StringBuilder partialMessage = new StringBuilder();
-        private final WebSocket socket = WebSocketProbe.CLIENT
-                .newWebSocketBuilder()
-                .header("User-Agent", "NotAvailable Gremlin-Python.3.8.1")
-                .buildAsync(URI.create("ws://" + cluster.getEndpoint(0) + "/gremlin"), this)
-                .join();
-
-        String sendScript(String script) throws IOException {
-            String requestId = UUID.randomUUID().toString();
-            arguments.put("gremlin", script);
-            socket.sendText(
-                            MAPPER.writeValueAsString(Map.of("requestId", requestId, "op", "eval", "args", arguments)),
-                            true)
-                    .join();
-            return requestId;
-        }
-
-        JsonNode readMessage() throws IOException, InterruptedException {
-            socket.request(1);
-            return MAPPER.readTree(messages.poll(60, TimeUnit.SECONDS));
-        }
-
-        String readFinalMessageId() throws IOException, InterruptedException {
-            JsonNode message = readMessage();
-            while (message.at("/status/code").asInt() == 206) {
-                message = readMessage();
-            }
-            return message.get("requestId").asText();
-        }
-
-        @Override
-        public void onOpen(WebSocket source) {
-            // The default would request a message.
-        }
-
-        @Override
-        public CompletionStage<?> onText(WebSocket source, CharSequence data, boolean last) {
-            partialMessage.append(data);
-            if (last) {
-                messages.add(partialMessage.toString());
-                partialMessage.setLength(0);
-            } else {
-                source.request(1);
-            }
-            return null;
-        }
-
-        @Override
-        public void close() {
-            socket.abort();
-        }
     }
 }

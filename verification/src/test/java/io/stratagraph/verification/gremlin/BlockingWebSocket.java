@@ -1,0 +1,86 @@
+package io.stratagraph.verification.gremlin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.runtime.NodeAddress;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+
+/** A WebSocket whose caller decides when it reads, and whether it responds to a ping. The JDK's client always responds. */
+final class BlockingWebSocket implements AutoCloseable {
+    record Frame(int opcode, byte[] payload) {}
+
+    private static final int BINARY = 2;
+    private static final int PING = 9;
+    private static final int PONG = 10;
+    private static final int TIMEOUT_MILLIS = 60_000;
+
+    private final Socket socket;
+    private final DataInputStream input;
+
+    BlockingWebSocket(NodeAddress endpoint, String userAgent) throws IOException {
+        socket = new Socket(endpoint.host(), endpoint.port());
+        socket.setSoTimeout(TIMEOUT_MILLIS);
+        socket.setTcpNoDelay(true);
+        input = new DataInputStream(socket.getInputStream());
+        String handshake = """
+                GET /gremlin HTTP/1.1\r
+                Host: %s\r
+                Connection: Upgrade\r
+                Upgrade: websocket\r
+                Sec-WebSocket-Version: 13\r
+                Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r
+                User-Agent: %s\r
+                \r
+                """.formatted(endpoint, userAgent);
+        socket.getOutputStream().write(handshake.getBytes(StandardCharsets.US_ASCII));
+        StringBuilder response = new StringBuilder();
+        while (response.indexOf("\r\n\r\n") < 0) {
+            response.append((char) input.readUnsignedByte());
+        }
+        assertThat(response).startsWith("HTTP/1.1 101");
+    }
+
+    void sendMessage(byte[] payload) throws IOException {
+        sendFrame(BINARY, payload);
+    }
+
+    /** Returns the payload of the next frame that is no ping, and responds to the pings before it. */
+    byte[] readMessage() throws IOException {
+        Frame frame = readFrame();
+        while (frame.opcode() == PING) {
+            sendFrame(PONG, frame.payload());
+            frame = readFrame();
+        }
+        return frame.payload();
+    }
+
+    Frame readFrame() throws IOException {
+        int opcode = input.readUnsignedByte() & 0xF;
+        int length = input.readUnsignedByte();
+        byte[] payload =
+                new byte[length < 126 ? length : length == 126 ? input.readUnsignedShort() : (int) input.readLong()];
+        input.readFully(payload);
+        return new Frame(opcode, payload);
+    }
+
+    /** Sends at most 65,535 bytes, with a mask of zeros. */
+    private void sendFrame(int opcode, byte[] payload) throws IOException {
+        ByteBuffer frame = ByteBuffer.allocate(payload.length + 8).put((byte) (0x80 | opcode));
+        if (payload.length < 126) {
+            frame.put((byte) (0x80 | payload.length));
+        } else {
+            frame.put((byte) (0x80 | 126)).putShort((short) payload.length);
+        }
+        frame.putInt(0).put(payload);
+        socket.getOutputStream().write(frame.array(), 0, frame.position());
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+}
