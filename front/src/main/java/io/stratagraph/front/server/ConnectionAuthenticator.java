@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.stratagraph.front.server.access.Authenticator;
 import io.stratagraph.front.server.access.Credentials;
 import io.stratagraph.front.server.access.Login;
+import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -45,12 +46,16 @@ final class ConnectionAuthenticator {
     CompletableFuture<Optional<Login>> authenticate(@Nullable Credentials credentials) {
         CompletableFuture<Optional<Login>> verdict = authenticator == null
                 ? CompletableFuture.completedFuture(Optional.of(Login.UNRESTRICTED))
-                : authenticator.authenticate(credentials);
+                : authenticator.authenticate(credentials, getClientAddress());
         CompletableFuture<Optional<Login>> recorded = verdict.isDone()
                 ? verdict.whenComplete(this::recordVerdict)
                 : verdict.whenCompleteAsync(this::recordVerdict, channel.eventLoop());
         lastVerification = recorded;
         return recorded;
+    }
+
+    private String getClientAddress() {
+        return channel.remoteAddress() instanceof InetSocketAddress address ? address.getHostString() : "";
     }
 
     private void recordVerdict(Optional<Login> login, @Nullable Throwable failure) {

@@ -21,6 +21,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Tag("cluster")
 @Timeout(300)
 class KnownOperatorIssuesTest {
+    private static final String ADDRESS = "127.0.0.1";
+
     @TempDir
     Path directory;
 
@@ -33,10 +35,10 @@ class KnownOperatorIssuesTest {
         for (int round = 0; round < 20; round++) {
             try (Authenticator authenticator = new Authenticator(file)) {
                 for (int guess = 0; guess < 100; guess++) {
-                    var _ = authenticator.authenticate(new Credentials("ann", "guess-" + guess));
+                    var _ = authenticator.authenticate(new Credentials("ann", "guess-" + guess), ADDRESS);
                 }
 
-                assertThat(authenticator.authenticate(new Credentials("ann", "password-1")))
+                assertThat(authenticator.authenticate(new Credentials("ann", "password-1"), ADDRESS))
                         .succeedsWithin(Duration.ofMinutes(1));
             }
         }

@@ -10,15 +10,11 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -34,11 +30,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Authenticator implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Authenticator.class);
-    private static final int MAX_QUEUED_VERIFICATIONS = 64;
-
-    /** Guesses at one name must leave room in the queue for the first logins of other users. */
-    private static final int MAX_QUEUED_PER_NAME = 8;
-
     private static final int MAX_CACHED_VERDICTS = 10_000;
     private static final long RELOAD_PERIOD_SECONDS = 2;
 
@@ -51,12 +42,7 @@ public final class Authenticator implements AutoCloseable {
 
     private final Path file;
     private final byte[] cacheSalt = new byte[32];
-
-    /** The user name of each waiting verification, whether or not that user exists. Guarded by itself. */
-    private final List<String> queuedNames = new ArrayList<>();
-
-    private final ExecutorService hasher = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("authenticator").daemon().factory());
+    private final VerificationQueue queue = new VerificationQueue();
 
     /** Has its own thread, so that a reload never waits behind queued passwords. */
     private final ScheduledExecutorService reloader = Executors.newSingleThreadScheduledExecutor(
@@ -76,7 +62,7 @@ public final class Authenticator implements AutoCloseable {
     }
 
     /** Completes, on any thread, with the user's login, or empty if {@code credentials} are absent or wrong. */
-    public CompletableFuture<Optional<Login>> authenticate(@Nullable Credentials credentials) {
+    public CompletableFuture<Optional<Login>> authenticate(@Nullable Credentials credentials, String clientAddress) {
         if (credentials == null) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
@@ -87,42 +73,31 @@ public final class Authenticator implements AutoCloseable {
         }
         Users current = users;
         try {
+            // A displaced verification has no verdict.
             return current.verdicts()
-                    .get(
+                    .asMap()
+                    .compute(
                             cacheKey,
-                            _ -> startVerification(current, credentials).thenApply(verdict -> {
-                                verdict.ifPresent(login -> acceptedLogins.put(cacheKey, login));
-                                return verdict;
-                            }));
+                            (_, known) -> known != null && !known.isCompletedExceptionally()
+                                    ? known
+                                    : queue.submit(
+                                            clientAddress,
+                                            credentials.userName(),
+                                            () -> verifyPassword(current, credentials, cacheKey)));
         } catch (StratagraphException overload) {
             return CompletableFuture.failedFuture(overload);
         }
     }
 
-    private CompletableFuture<Optional<Login>> startVerification(Users current, Credentials credentials) {
-        synchronized (queuedNames) {
-            if (queuedNames.size() >= MAX_QUEUED_VERIFICATIONS
-                    || Collections.frequency(queuedNames, credentials.userName()) >= MAX_QUEUED_PER_NAME) {
-                throw StratagraphException.retryable(
-                        "too many password verifications are waiting: at most %d may, and %d for one user name"
-                                .formatted(MAX_QUEUED_VERIFICATIONS, MAX_QUEUED_PER_NAME));
-            }
-            queuedNames.add(credentials.userName());
+    private Optional<Login> verifyPassword(Users current, Credentials credentials, String cacheKey) {
+        User user = current.byName().get(credentials.userName());
+        PasswordHash hash = user == null ? PasswordHash.UNMATCHABLE : user.passwordHash();
+        if (!hash.matches(credentials.password()) || user == null) {
+            return Optional.empty();
         }
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    synchronized (queuedNames) {
-                        queuedNames.remove(credentials.userName());
-                    }
-                    User user = current.byName().get(credentials.userName());
-                    PasswordHash hash = user == null ? PasswordHash.UNMATCHABLE : user.passwordHash();
-                    return hash.matches(credentials.password())
-                            ? Optional.ofNullable(user)
-                                    .map(verified ->
-                                            new Login(verified.name(), verified.role(), () -> isCurrent(verified)))
-                            : Optional.empty();
-                },
-                hasher);
+        Login login = new Login(user.name(), user.role(), () -> isCurrent(user));
+        acceptedLogins.put(cacheKey, login);
+        return Optional.of(login);
     }
 
     private boolean isCurrent(User user) {
@@ -155,7 +130,7 @@ public final class Authenticator implements AutoCloseable {
 
     @Override
     public void close() {
-        hasher.shutdownNow();
+        queue.close();
         reloader.shutdownNow();
     }
 }

@@ -13,11 +13,14 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class AuthenticatorTest {
+    private static final String ADDRESS = "127.0.0.1";
     private static final Credentials ANN = new Credentials("ann", "password-1");
 
     @Test
@@ -26,17 +29,19 @@ class AuthenticatorTest {
         UserFile.write(file, List.of(new UserFile.User("ann", Role.WRITE, PasswordHash.create(ANN.password()))));
         assertThat(Files.readString(file)).doesNotContain(ANN.password());
         try (Authenticator authenticator = new Authenticator(file)) {
-            Login login = authenticator.authenticate(ANN).join().orElseThrow();
+            Login login = authenticator.authenticate(ANN, ADDRESS).join().orElseThrow();
             assertThat(login.role()).isEqualTo(Role.WRITE);
             Files.setLastModifiedTime(file, FileTime.fromMillis(1_000));
             authenticator.reloadIfChanged();
             assertThat(login.isValid()).isTrue();
-            assertThat(authenticator.authenticate(new Credentials("ann", "")).join())
+            assertThat(authenticator
+                            .authenticate(new Credentials("ann", ""), ADDRESS)
+                            .join())
                     .isEmpty();
             UserFile.write(file, List.of());
             Files.setLastModifiedTime(file, FileTime.fromMillis(0));
             authenticator.reloadIfChanged();
-            assertThat(authenticator.authenticate(ANN).join()).isEmpty();
+            assertThat(authenticator.authenticate(ANN, ADDRESS).join()).isEmpty();
             assertThat(login.isValid()).isFalse();
         }
     }
@@ -75,9 +80,9 @@ class AuthenticatorTest {
         CompletableFuture<Boolean> released = new CompletableFuture<>();
         Thread testThread = Thread.currentThread();
         try (Authenticator authenticator = new Authenticator(file)) {
-            Login login = authenticator.authenticate(ANN).join().orElseThrow();
+            Login login = authenticator.authenticate(ANN, ADDRESS).join().orElseThrow();
             var _ = authenticator
-                    .authenticate(new Credentials("ann", "guess"))
+                    .authenticate(new Credentials("ann", "guess"), ADDRESS)
                     .thenApply(_ -> Thread.currentThread().equals(testThread) || released.join());
             Files.move(replacement, file, StandardCopyOption.ATOMIC_MOVE);
             while (login.isValid()) {
@@ -85,7 +90,7 @@ class AuthenticatorTest {
             }
             released.complete(true);
 
-            assertThat(authenticator.authenticate(ANN).join()).isEmpty();
+            assertThat(authenticator.authenticate(ANN, ADDRESS).join()).isEmpty();
         } finally {
             released.complete(true);
         }
@@ -97,10 +102,37 @@ class AuthenticatorTest {
         UserFile.write(file, List.of(new UserFile.User("ann", Role.WRITE, PasswordHash.create(ANN.password()))));
         try (Authenticator authenticator = new Authenticator(file)) {
             for (int guess = 0; guess < 1000; guess++) {
-                var _ = authenticator.authenticate(new Credentials("admin", "guess-" + guess));
+                var _ = authenticator.authenticate(new Credentials("admin", "guess-" + guess), ADDRESS);
             }
 
-            assertThat(authenticator.authenticate(ANN).join()).isPresent();
+            assertThat(authenticator.authenticate(ANN, ADDRESS).join()).isPresent();
+        }
+    }
+
+    @Test
+    void verifiesADisplacedPasswordAgain(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("users");
+        UserFile.write(file, List.of());
+        // A hash of one iteration keeps the queued verifications short.
+        Files.writeString(
+                file,
+                IntStream.range(0, 70)
+                        .mapToObj(index -> "user" + index + ":read:pbkdf2-sha256$1$AAAA$AAAA\n")
+                        .collect(Collectors.joining()),
+                StandardOpenOption.APPEND);
+        try (Authenticator authenticator = new Authenticator(file)) {
+            var _ = authenticator.authenticate(ANN, ADDRESS);
+            List<Credentials> guesses = IntStream.range(0, 70)
+                    .mapToObj(index -> new Credentials("user" + index, "guess"))
+                    .toList();
+            for (int index = 0; index < guesses.size(); index++) {
+                var _ = authenticator.authenticate(guesses.get(index), "127.0.0." + index / 64);
+            }
+            authenticator.authenticate(guesses.getLast(), "127.0.0.1").join();
+
+            assertThat(guesses)
+                    .allMatch(guess ->
+                            authenticator.authenticate(guess, ADDRESS).join().isEmpty());
         }
     }
 
@@ -110,14 +142,14 @@ class AuthenticatorTest {
         UserFile.User ann = new UserFile.User("ann", Role.WRITE, PasswordHash.create(ANN.password()));
         UserFile.write(file, List.of(ann));
         try (Authenticator authenticator = new Authenticator(file)) {
-            Optional<Login> login = authenticator.authenticate(ANN).join();
+            Optional<Login> login = authenticator.authenticate(ANN, ADDRESS).join();
             UserFile.write(file, List.of(ann, new UserFile.User("bob", Role.READ, ann.passwordHash())));
             authenticator.reloadIfChanged();
             for (int guess = 0; guess < 100; guess++) {
-                var _ = authenticator.authenticate(new Credentials("ann", "guess-" + guess));
+                var _ = authenticator.authenticate(new Credentials("ann", "guess-" + guess), ADDRESS);
             }
 
-            assertThat(authenticator.authenticate(ANN)).isCompletedWithValue(login);
+            assertThat(authenticator.authenticate(ANN, ADDRESS)).isCompletedWithValue(login);
         }
     }
 }
