@@ -35,6 +35,9 @@ final class StatementRunner implements StatementEvaluator {
 
     private static final int STEP_BYTES = 1_024;
 
+    /** TinkerPop prepares a step with this many branches in about 100 ms. */
+    private static final long LONG_PREPARATION_BRANCH_COUNT = 200;
+
     private final TransactionGraph graph;
     private final String fallbackCause;
     private final ResultConsumer consumer;
@@ -93,7 +96,11 @@ final class StatementRunner implements StatementEvaluator {
     private Traversal.Admin<?, ?> buildTraversal(Statement statement) {
         Traversal.Admin<?, ?> traversal = TraversalBuilder.buildTraversal(source, statement);
         currentTraversal = traversal;
+        long previousCubedCount = cubedBranchCount;
         TraversalHelper.applyTraversalRecursively(this::chargeSteps, traversal);
+        if (cubedBranchCount - previousCubedCount > Math.powExact(LONG_PREPARATION_BRANCH_COUNT, 3)) {
+            graph.getBudget().startLongPreparation();
+        }
         return traversal;
     }
 

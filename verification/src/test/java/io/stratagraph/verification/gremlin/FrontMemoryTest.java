@@ -21,6 +21,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -39,6 +41,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FrontMemoryTest {
     private static final int DOCUMENT_COUNT = 500;
     private static final String FALLBACK_SOURCE = "g.withoutStrategies(CountStrategy)";
+    private static final Pattern OVERLOAD_REFUSAL =
+            Pattern.compile("RETRYABLE: Partition=\\d+ is overloaded: a read waited for waitMillis=(\\d+)");
 
     private static TestCluster cluster;
     private static HttpProbe http;
@@ -135,29 +139,35 @@ class FrontMemoryTest {
         assertThat(read.call()).contains("[499]");
         assertThat(threads.invokeAll(Collections.nCopies(20, read)))
                 .map(Future::resultNow)
-                .allMatch(body -> body.contains("[499]") || body.contains("RETRYABLE:"));
+                .allMatch(body -> body.contains("[499]") || body.contains("RETRYABLE:"))
+                .anyMatch(body -> body.contains("[499]"));
     }
 
     @Test
     void completesOrRefusesEachOfManyLargeResults() throws Exception {
         Callable<HttpResponse<String>> read = () -> http.postScript(buildRead("g", 20), "Accept", HttpProbe.PLAIN_JSON);
         int successCount = 0;
-        for (Future<HttpResponse<String>> response : threads.invokeAll(Collections.nCopies(30, read))) {
-            if (response.get().statusCode() == 200) {
+        for (Future<HttpResponse<String>> future : threads.invokeAll(Collections.nCopies(30, read))) {
+            HttpResponse<String> response = future.get();
+            Matcher overload = OVERLOAD_REFUSAL.matcher(response.body());
+            if (response.statusCode() == 200) {
                 successCount++;
-                assertThat(HttpProbe.JSON
-                                .readTree(response.get().body())
-                                .at("/result/data")
-                                .size())
-                        .isEqualTo(20 * DOCUMENT_COUNT);
+                assertCompleteResult(response);
+            } else if (overload.find()) {
+                // The manual limits the wait for an overloaded partition to 0.5 s, which a starved storage node
+                // exceeds.
+                assertThat(Long.parseLong(overload.group(1))).isGreaterThanOrEqualTo(500);
+                assertCompleteResult(read.call());
             } else {
-                // On a busy host, the storage node can shed a read before the front server runs short of memory.
-                assertThat(response.get().body())
-                        .contains("RETRYABLE:")
-                        .containsAnyOf("memory", "is overloaded: a read waited");
+                assertThat(response.body()).contains("RETRYABLE:", "memory");
             }
         }
         assertThat(successCount).isPositive();
+    }
+
+    private static void assertCompleteResult(HttpResponse<String> response) throws Exception {
+        assertThat(HttpProbe.JSON.readTree(response.body()).at("/result/data").size())
+                .isEqualTo(20 * DOCUMENT_COUNT);
     }
 
     @Test

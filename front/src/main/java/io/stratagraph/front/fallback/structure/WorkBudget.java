@@ -62,6 +62,11 @@ public final class WorkBudget {
         }
     }
 
+    /** Must precede work that takes a tenth of a second or more and charges nothing. */
+    public void startLongPreparation() {
+        permit.startLongPreparation();
+    }
+
     /** Charges the memory of the vertex and edge records among {@code items}, and returns it. */
     long chargeRecords(List<?> items) {
         long byteCount = Values.estimateRecordBytes(items);

@@ -13,6 +13,9 @@ public final class WorkThrottle {
     private final Semaphore heavySlots = new Semaphore(MAX_HEAVY_COUNT, true);
     private final Semaphore processor = new Semaphore(1, true);
 
+    /** A long preparation cannot take turns. Concurrent ones would occupy every core, and all end after their timeouts. */
+    private final Semaphore preparation = new Semaphore(1, true);
+
     /** {@code demotionListener} runs on the query's thread when it becomes heavy. */
     public Permit createPermit(Runnable demotionListener) {
         return new Permit(demotionListener);
@@ -34,6 +37,8 @@ public final class WorkThrottle {
         /** Implies {@code isHeavy}. */
         private boolean hasProcessor;
 
+        private boolean isPreparing;
+
         private Permit(Runnable demotionListener) {
             this.demotionListener = demotionListener;
         }
@@ -44,16 +49,28 @@ public final class WorkThrottle {
 
         /** Marks the query as heavy, and blocks until its next turn. */
         void yieldProcessor() {
+            releaseProcessor();
             if (!isHeavy) {
                 demotionListener.run();
                 acquire(heavySlots);
                 isHeavy = true;
             }
+            acquireProcessor();
+        }
+
+        /** Blocks until no other query of the lane is in a long preparation. This one's ends when it next waits or yields. */
+        void startLongPreparation() {
             releaseProcessor();
+            acquire(preparation);
+            isPreparing = true;
             acquireProcessor();
         }
 
         void releaseProcessor() {
+            if (isPreparing) {
+                isPreparing = false;
+                preparation.release();
+            }
             if (hasProcessor) {
                 hasProcessor = false;
                 processor.release();

@@ -13,6 +13,33 @@ import org.junit.jupiter.api.Test;
 
 class WorkThrottleTest {
     @Test
+    void runsOneLongPreparationAtATimeAmongHeavyQueries() throws Exception {
+        WorkThrottle throttle = new WorkThrottle();
+        AtomicInteger startedCount = new AtomicInteger();
+        AtomicInteger preparingCount = new AtomicInteger();
+        Callable<Void> query = () -> {
+            try (WorkThrottle.Permit permit = throttle.createPermit(() -> {})) {
+                for (int turn = startedCount.incrementAndGet() % 3; turn >= 0; turn--) {
+                    permit.startLongPreparation();
+                    assertThat(preparingCount.incrementAndGet()).isOne();
+                    LockSupport.parkNanos(100_000);
+                    preparingCount.decrementAndGet();
+                    if (turn > 0) {
+                        permit.yieldProcessor();
+                    }
+                }
+            }
+            return null;
+        };
+
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<Void> result : threads.invokeAll(Collections.nCopies(20, query))) {
+                result.get();
+            }
+        }
+    }
+
+    @Test
     void finishesEveryHeavyQueryWithOneRunningAndFewInProgress() throws Exception {
         WorkThrottle throttle = new WorkThrottle();
         AtomicInteger startedCount = new AtomicInteger();
