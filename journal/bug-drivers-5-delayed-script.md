@@ -15,7 +15,16 @@ a client with a pool.
 **The next transaction.** A write or a commit on another connection than the `begin()` checks the fence too, and a `begin()` that replaces a transaction
 sets it. The refusal ends the transaction and lifts the fence for its retry.
 
-**Open.** A second script that is delayed into that retry is admitted. Its messages equal those of a client with a pool, so refusing it would keep such a client
-from ever committing. `KnownQueryIssuesTest.keepsASecondDelayedScriptOutOfTheRetriedTransaction` is expected to fail.
+**Several scripts on one connection.** The second delayed script passed for the retry, and an identical one committed by itself. `RefusalBarrier` sends a ping ahead of
+the refusal on a WebSocket. A client that sends again has read the refusal and so the ping, and the session's writes before the pong are refused too. A client that never sends a pong, against
+RFC 6455, needs a new session or connection after such a refusal. The Python driver gets no such ping.
 
-**Test.** `TransactionSessionTest.commitsNoScriptThatARollbackMayHaveOvertaken` and `keepsADelayedScriptOutOfTheNextTransactionAndAdmitsTheRetry`.
+**Open, without a fix.** A script that is delayed into the retry on a third connection, or over HTTP, is admitted. Take a client with a pool that sends `begin()` and
+`rollback()` on one connection and its write on another. Whether it sent the write before the last rollback or after the last begin, the server reads the same bytes in the same order.
+Only a response that the client has provably read on the write's connection after that begin could separate the two, and HTTP has no unrequested message. A ping on every
+connection at each begin fails too: a blocking client reads it only after it has sent its write. So a rule that always refuses the first order never lets the second commit.
+An HTTP client that abandons a request closes its connection, which ends the transaction. The drivers' `g.tx()` uses a new session for each transaction.
+`KnownQueryIssuesTest.keepsAScriptDelayedOnAThirdConnectionOutOfTheRetriedTransaction` is expected to fail.
+
+**Test.** `TransactionSessionTest.commitsNoScriptThatARollbackMayHaveOvertaken`, `keepsADelayedScriptOutOfTheNextTransactionAndAdmitsTheRetry` and
+`admitsNoScriptThatWasSentBeforeTheRefusalOfAnEarlierOne`.

@@ -1,4 +1,4 @@
-"""A transaction must not commit after one of its requests has failed at a front server that could not reach storage."""
+"""A transaction must not commit after one of its requests has failed at a front server that never reached storage again."""
 import signal
 
 from deployment import run_main, start_deployment
@@ -12,6 +12,8 @@ def main():
         storage.send_signal(signal.SIGSTOP)
         try:
             credit = other.send_query("g.addV('credit').count()", session="transfer", evaluationTimeout=500)
+            # It would record the failure as soon as storage responds.
+            deployment.nodes.pop("front2").stop()
         finally:
             storage.send_signal(signal.SIGCONT)
         assert credit.status != 200, credit

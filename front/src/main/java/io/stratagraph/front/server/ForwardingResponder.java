@@ -45,4 +45,14 @@ final class ForwardingResponder extends Responder {
     void markTransactionOpen() {
         target.markTransactionOpen();
     }
+
+    @Override
+    void trackRefusal(SessionKey session) {
+        target.trackRefusal(session);
+    }
+
+    @Override
+    boolean precedesRefusal(SessionKey session) {
+        return target.precedesRefusal(session);
+    }
 }

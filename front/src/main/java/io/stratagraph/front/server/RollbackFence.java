@@ -1,9 +1,9 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.front.query.Query;
 import io.stratagraph.front.transaction.SessionClaim;
 import io.stratagraph.front.transaction.TransactionManager;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -11,7 +11,7 @@ import java.util.function.LongUnaryOperator;
  *
  * <p>Only the connection that carried the rollback shows that a script was sent after it. On any other, a write is refused
  * as retryable until one is sent again, which no client does for a transaction that it has rolled back. Inside a transaction,
- * the refusal ends that transaction, and the retry is admitted.
+ * the refusal ends that transaction, and the retry is admitted. What a WebSocket client sent before it read the refusal is no retry.
  */
 final class RollbackFence {
     /** The token after a refusal inside a transaction. Its rollback sets no fence, or a client with a pool would never commit. */
@@ -20,7 +20,10 @@ final class RollbackFence {
     /** Its token has the id of the rollback's connection in the upper half, and the hash of the last refused write in the lower. */
     private final SessionClaim claim;
 
+    private final SessionKey key;
+
     RollbackFence(SessionKey key, TransactionManager transactions) {
+        this.key = key;
         this.claim = new SessionClaim(transactions, key.userName() + ":rollback", key.sessionId());
     }
 
@@ -29,23 +32,42 @@ final class RollbackFence {
                 deadlineNanos, stored -> stored == REFUSED ? SessionClaim.NONE : createToken(connectionId, 0));
     }
 
-    /** Returns whether a write or a commit that arrived on {@code connectionId} may join a transaction that another connection began. */
-    CompletableFuture<Boolean> tryAdmitToTransaction(int connectionId, long deadlineNanos) {
-        return claim.getAndUpdate(deadlineNanos, stored -> isOpen(stored, connectionId) ? stored : REFUSED)
-                .thenApply(stored -> isOpen(stored, connectionId));
+    /** Returns whether {@code submitted}, a write or a commit, may join a transaction that another connection began. */
+    CompletableFuture<Boolean> tryAdmitToTransaction(SessionRequest submitted) {
+        int connectionId = submitted.connection().getId();
+        return tryAdmit(
+                submitted,
+                stored -> isOpen(stored, connectionId) ? stored : REFUSED,
+                stored -> isOpen(stored, connectionId));
     }
 
-    /** Returns whether {@code write}, which arrived on {@code connectionId}, may commit by itself. */
-    CompletableFuture<Boolean> tryAdmitWrite(Query write, int connectionId, long deadlineNanos) {
+    /** Returns whether {@code write} may commit by itself. */
+    CompletableFuture<Boolean> tryAdmitWrite(SessionRequest write) {
+        int connectionId = write.connection().getId();
         LongUnaryOperator update = stored -> {
             if (isOpen(stored, connectionId)) {
                 return stored;
             }
-            int writeHash = write.computeFingerprints().getLast().hashCode();
+            int writeHash =
+                    write.request().query().computeFingerprints().getLast().hashCode();
             return (int) stored == writeHash ? SessionClaim.NONE : createToken(stored >> Integer.SIZE, writeHash);
         };
-        return claim.getAndUpdate(deadlineNanos, update)
-                .thenApply(stored -> isOpen(update.applyAsLong(stored), connectionId));
+        return tryAdmit(write, update, stored -> isOpen(update.applyAsLong(stored), connectionId));
+    }
+
+    private CompletableFuture<Boolean> tryAdmit(
+            SessionRequest submitted, LongUnaryOperator update, LongPredicate admitsRequest) {
+        Responder responder = submitted.request().responder();
+        if (responder.precedesRefusal(key)) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return claim.getAndUpdate(submitted.request().deadlineNanos(), update).thenApply(stored -> {
+            boolean isAdmitted = admitsRequest.test(stored);
+            if (!isAdmitted) {
+                responder.trackRefusal(key);
+            }
+            return isAdmitted;
+        });
     }
 
     private static boolean isOpen(long token, int connectionId) {

@@ -47,6 +47,12 @@ final class Session {
     /** How long the error response to a request waits for the claim to be marked as aborted. */
     private static final long ABORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** How long an abort is retried. By then, the snapshot of the failed request's transaction has expired. */
+    private static final long ABORT_RETRY_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+    /** A failure that the claim does not show yet. If {@code needsClaim}, the request may have been the first of its transaction. */
+    private record PendingAbort(boolean needsClaim, long expiryNanos) {}
+
     private final TransactionManager transactions;
     private final EventLoop loop;
     private final QueryExecutor executor;
@@ -72,6 +78,8 @@ final class Session {
     private long token;
 
     private @Nullable StratagraphException failure;
+
+    private @Nullable PendingAbort pendingAbort;
 
     /** The login of the request that began {@link #transaction}. */
     private Login owner = Login.UNRESTRICTED;
@@ -114,7 +122,16 @@ final class Session {
 
     /** Returns whether a later request must learn of a failure. */
     boolean hasUnreportedState() {
-        return failure != null;
+        return failure != null || hasPendingAbort();
+    }
+
+    /** Returns whether another front server may still commit a transaction of which a request has failed here. */
+    boolean hasPendingAbort() {
+        return pendingAbort != null && loop.getNanos() - pendingAbort.expiryNanos() < 0;
+    }
+
+    CompletableFuture<Void> retryPendingAbort() {
+        return enqueueTask(this::storePendingAbort);
     }
 
     CompletableFuture<Void> submit(SessionRequest submitted) {
@@ -148,14 +165,15 @@ final class Session {
                 .whenComplete((_, _) -> errorBarrier.complete(null));
     }
 
-    /** Ends the transaction of a request that was not submitted: on every front server if {@code updatesClaim}, or else on this one. */
+    /** Ends the transaction of a request that was not submitted: on every front server if {@code updatesClaim}, or else at first only on this one. */
     @SuppressWarnings("ReferenceEquality")
     CompletableFuture<Void> recordRefusal(ErrorCode code, boolean opensTransaction, boolean updatesClaim) {
         if (lastTask != lastRefusal || lastRefusal.isDone() || (opensTransaction && !lastRefusalOpensTransaction)) {
             lastRefusalOpensTransaction = opensTransaction;
             lastRefusal = enqueueTask(() -> {
                 recordFailure(code, opensTransaction);
-                return updatesClaim ? abortClaim(opensTransaction) : CompletableFuture.completedFuture(null);
+                addPendingAbort(opensTransaction);
+                return updatesClaim ? storePendingAbort() : CompletableFuture.completedFuture(null);
             });
         }
         return lastRefusal;
@@ -292,15 +310,35 @@ final class Session {
         }
     }
 
-    /**
-     * Keeps other front servers from committing a transaction that lacks a request. If {@code needsClaim}, the request
-     * may have been the first of its transaction. The update has its own deadline, since that of the request may have passed.
-     */
+    /** Keeps other front servers from committing a transaction that lacks a request. */
     private CompletableFuture<Void> abortClaim(boolean needsClaim) {
-        return claim.getAndUpdate(
+        addPendingAbort(needsClaim);
+        return storePendingAbort();
+    }
+
+    private void addPendingAbort(boolean needsClaim) {
+        pendingAbort = new PendingAbort(
+                needsClaim || (pendingAbort != null && pendingAbort.needsClaim()), loop.getNanos() + ABORT_RETRY_NANOS);
+    }
+
+    /** The update has its own deadline, since that of the failed request may have passed. */
+    private CompletableFuture<Void> storePendingAbort() {
+        PendingAbort abort = pendingAbort;
+        if (abort == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return updateClaim(
                         loop.getNanos() + ABORT_TIMEOUT_NANOS,
-                        stored -> needsClaim || stored != SessionClaim.NONE ? SessionClaim.ABORTED : stored)
+                        stored -> abort.needsClaim() || stored != SessionClaim.NONE ? SessionClaim.ABORTED : stored)
                 .handle((_, _) -> null);
+    }
+
+    /** {@code update} must leave no token of another front server, which settles a pending abort. */
+    private CompletableFuture<Long> updateClaim(long deadlineNanos, LongUnaryOperator update) {
+        return claim.getAndUpdate(deadlineNanos, update).thenApply(stored -> {
+            pendingAbort = null;
+            return stored;
+        });
     }
 
     /** Verifies that {@code request} belongs to no transaction elsewhere, and stores a token if it opens one. */
@@ -314,47 +352,43 @@ final class Session {
             }
             return isReplaceable(stored, query) ? newToken : SessionClaim.ABORTED;
         };
-        return convertClaimError(claim.getAndUpdate(request.deadlineNanos(), update))
-                .thenCompose(stored -> {
-                    if (isOpenTransaction(stored)) {
-                        return checkFence(submitted);
-                    }
-                    boolean isReplaced = isReplaceable(stored, query);
-                    discardTransaction();
-                    failure = null;
-                    token = newToken;
-                    if (!isReplaced) {
-                        throw StratagraphException.retryable(
-                                "the transaction has ended because its connection was lost, or its requests reached several "
-                                        + "front servers, which a load balancer must prevent; roll back and run it again");
-                    }
-                    // A begin that replaces a transaction also rolls it back.
-                    return stored == SessionClaim.NONE
-                            ? CompletableFuture.completedFuture(null)
-                            : convertClaimError(rollbackFence.recordRollback(
-                                            submitted.connection().getId(), request.deadlineNanos()))
-                                    .thenAccept(_ -> {});
-                });
+        return convertClaimError(updateClaim(request.deadlineNanos(), update)).thenCompose(stored -> {
+            if (isOpenTransaction(stored)) {
+                return checkFence(submitted);
+            }
+            boolean isReplaced = isReplaceable(stored, query);
+            discardTransaction();
+            failure = null;
+            token = newToken;
+            if (!isReplaced) {
+                throw StratagraphException.retryable(
+                        "the transaction has ended because its connection was lost, or its requests reached several "
+                                + "front servers, which a load balancer must prevent; roll back and run it again");
+            }
+            // A begin that replaces a transaction also rolls it back.
+            return stored == SessionClaim.NONE
+                    ? CompletableFuture.completedFuture(null)
+                    : convertClaimError(rollbackFence.recordRollback(
+                                    submitted.connection().getId(), request.deadlineNanos()))
+                            .thenAccept(_ -> {});
+        });
     }
 
     /** Fails if {@code submitted} would write or commit in the open transaction, but may have been sent for an earlier one. */
     private CompletableFuture<Void> checkFence(SessionRequest submitted) {
-        QueryRequest request = submitted.request();
-        Query query = request.query();
-        int connectionId = submitted.connection().getId();
-        if (connectionId == firstConnectionId
+        Query query = submitted.request().query();
+        if (submitted.connection().getId() == firstConnectionId
                 || !(isBegunByScript || query.isScript())
                 || !(query.isMutating() || query.getTransactionEnd() == TransactionControl.COMMIT)) {
             return CompletableFuture.completedFuture(null);
         }
-        return convertClaimError(rollbackFence.tryAdmitToTransaction(connectionId, request.deadlineNanos()))
-                .thenAccept(isAdmitted -> {
-                    if (!isAdmitted) {
-                        throw failTransaction(
-                                ErrorCode.RETRYABLE,
-                                "a request on another connection may belong to an earlier transaction that was rolled back");
-                    }
-                });
+        return convertClaimError(rollbackFence.tryAdmitToTransaction(submitted)).thenAccept(isAdmitted -> {
+            if (!isAdmitted) {
+                throw failTransaction(
+                        ErrorCode.RETRYABLE,
+                        "a request on another connection may belong to an earlier transaction that was rolled back");
+            }
+        });
     }
 
     private boolean isOpenTransaction(long storedToken) {
@@ -378,7 +412,7 @@ final class Session {
         QueryRequest request = submitted.request();
         failTransaction(ErrorCode.RETRYABLE, "its rollback did not finish");
         return convertClaimError(fenceDelayedScripts(submitted)
-                        .thenCompose(_ -> claim.getAndUpdate(request.deadlineNanos(), _ -> SessionClaim.NONE)))
+                        .thenCompose(_ -> updateClaim(request.deadlineNanos(), _ -> SessionClaim.NONE)))
                 .thenCompose(_ -> updateAutocommitMarker(request, false))
                 .thenAccept(hasCommittedAlone -> {
                     failure = null;
@@ -416,8 +450,7 @@ final class Session {
                     ? updateAutocommitMarker(request, false).thenCompose(_ -> executor.runAlone(request))
                     : executor.runAlone(request);
         }
-        return convertClaimError(rollbackFence.tryAdmitWrite(
-                        query, submitted.connection().getId(), request.deadlineNanos()))
+        return convertClaimError(rollbackFence.tryAdmitWrite(submitted))
                 .thenCompose(isAdmitted -> {
                     if (!isAdmitted) {
                         throw StratagraphException.retryable(

@@ -6,10 +6,12 @@ import io.stratagraph.model.ErrorCode;
 import io.stratagraph.runtime.work.MemoryPool;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
@@ -24,6 +26,9 @@ final class SessionTable {
     /** Refused requests bypass admission, so this bounds the work that they cause in storage. */
     private static final int MAX_PENDING_REFUSALS = 256;
 
+    private static final int MAX_ABORT_RETRY_COUNT = 64;
+    private static final long ABORT_RETRY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final TransactionManager transactions;
     private final QueryExecutor executor;
     private final MemoryPool memory;
@@ -36,6 +41,8 @@ final class SessionTable {
     private final SequencedSet<SessionKey> idleWithoutTransaction = new LinkedHashSet<>();
 
     private int pendingRefusalCount;
+    private int abortRetryCount;
+    private boolean isAbortRetryScheduled;
 
     SessionTable(
             TransactionManager transactions, QueryExecutor executor, MemoryPool memory, LongSupplier wallClockMillis) {
@@ -77,6 +84,28 @@ final class SessionTable {
                 .whenComplete((_, _) -> pendingRefusalCount--);
     }
 
+    private void scheduleAbortRetry() {
+        if (!isAbortRetryScheduled) {
+            isAbortRetryScheduled = true;
+            transactions.getLoop().schedule(ABORT_RETRY_PERIOD_NANOS, this::retryPendingAborts);
+        }
+    }
+
+    private void retryPendingAborts() {
+        isAbortRetryScheduled = false;
+        List<SessionKey> keys = idleWithoutTransaction.stream()
+                .filter(key -> Objects.requireNonNull(sessions.get(key)).hasPendingAbort())
+                .limit(MAX_ABORT_RETRY_COUNT - abortRetryCount)
+                .toList();
+        for (SessionKey key : keys) {
+            abortRetryCount++;
+            activateSession(key).retryPendingAbort().whenComplete((_, _) -> {
+                abortRetryCount--;
+                scheduleAbortRetry();
+            });
+        }
+    }
+
     private void handleIdleSession(SessionKey key, Session session) {
         idleWithTransaction.remove(key);
         if (session.hasTransaction()) {
@@ -89,6 +118,9 @@ final class SessionTable {
             idleWithoutTransaction.add(key);
             if (idleWithoutTransaction.size() > MAX_IDLE_SESSIONS) {
                 sessions.remove(idleWithoutTransaction.removeFirst());
+            }
+            if (session.hasPendingAbort()) {
+                scheduleAbortRetry();
             }
         } else {
             sessions.remove(key);

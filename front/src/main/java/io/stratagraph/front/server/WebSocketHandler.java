@@ -56,6 +56,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     private final ClientConnection connection;
     private final SaslGate gate;
     private final DriverProfile driver;
+    private final RefusalBarrier refusalBarrier;
 
     /** Null unless the client is TinkerPop's Python driver. Other Python clients send concurrent requests. */
     private final @Nullable PythonResponseGate responseGate;
@@ -67,6 +68,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
                 : null;
         this.connection = connection;
         this.gate = gate;
+        this.refusalBarrier = new RefusalBarrier(connection);
     }
 
     /** Completes the handshake and replaces the HTTP handlers of {@code context}. */
@@ -104,6 +106,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
             case PingWebSocketFrame _ ->
                 connection.write(new PongWebSocketFrame(frame.content().retain()));
             case PongWebSocketFrame _ when responseGate != null -> responseGate.handlePong(frame.content());
+            case PongWebSocketFrame _ -> refusalBarrier.handlePong(frame.content());
             case CloseWebSocketFrame _ ->
                 connection.writeAndTrack(frame.retain()).thenRun(connection::close);
             default -> {}
@@ -160,12 +163,14 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
                     .sendError(RequestDispatcher.OVERLOADED);
             return;
         }
+        // A pong can overtake a message that is decoded on another thread.
+        long pongNumber = refusalBarrier.getLastPongNumber();
         connection
                 .getIntake()
                 .addMessage(
                         message,
                         () -> DriverArgumentCheck.checkRequest(format.decodeRequest(message), format, driver),
-                        request -> dispatchRequest(context, format, request, text),
+                        request -> dispatchRequest(context, format, request, text, pongNumber),
                         failure -> {
                             if (failure instanceof StratagraphException) {
                                 refuseMessage(format, message, text, ClientError.of(failure));
@@ -190,10 +195,11 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     }
 
     private void dispatchRequest(
-            ChannelHandlerContext context, WireFormat format, RequestCompiler compiler, boolean text) {
+            ChannelHandlerContext context, WireFormat format, RequestCompiler compiler, boolean text, long pongNumber) {
         WireRequest request = compiler.getMessage();
         boolean bytecode = request.operation().equals(Tokens.OPS_BYTECODE);
         FrameResponder responder = new FrameResponder(format, request.id(), bytecode, text);
+        responder.pongNumber = pongNumber;
         responder.sendsUnreadableError =
                 driver.language() == DriverProfile.Language.PYTHON && request.isOperation(GraphOp.TX_COMMIT);
         responder.useResponseGate();
@@ -252,6 +258,9 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
         /** The request's number in {@code responseGate}, or 0 if its frames are written directly. */
         private long requestNumber;
 
+        /** The last pong of {@code refusalBarrier} that preceded the request. */
+        private long pongNumber;
+
         FrameResponder(WireFormat format, UUID requestId, boolean asTraversers, boolean text) {
             super(format, driver, requestId, asTraversers);
             this.format = format;
@@ -271,6 +280,19 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
         @Override
         CompletableFuture<Void> awaitCapacity() {
             return connection.getBacklog().awaitCapacity();
+        }
+
+        /** The Python driver sends one request at a time, and may take a ping for a message. */
+        @Override
+        void trackRefusal(SessionKey session) {
+            if (driver.language() != DriverProfile.Language.PYTHON) {
+                refusalBarrier.sendPing(session);
+            }
+        }
+
+        @Override
+        boolean precedesRefusal(SessionKey session) {
+            return refusalBarrier.precedesRefusal(session, pongNumber);
         }
 
         @Override

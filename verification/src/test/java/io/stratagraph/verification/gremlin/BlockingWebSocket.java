@@ -11,7 +11,11 @@ import java.nio.charset.StandardCharsets;
 
 /** A WebSocket whose caller decides when it reads, and whether it responds to a ping. The JDK's client always responds. */
 final class BlockingWebSocket implements AutoCloseable {
-    record Frame(int opcode, byte[] payload) {}
+    record Frame(int opcode, byte[] payload) {
+        boolean isPing() {
+            return opcode == PING;
+        }
+    }
 
     private static final int BINARY = 2;
     private static final int PING = 9;
@@ -22,20 +26,24 @@ final class BlockingWebSocket implements AutoCloseable {
     private final DataInputStream input;
 
     BlockingWebSocket(NodeAddress endpoint, String userAgent) throws IOException {
-        socket = new Socket(endpoint.host(), endpoint.port());
+        this(new Socket(endpoint.host(), endpoint.port()), userAgent);
+    }
+
+    BlockingWebSocket(Socket socket, String userAgent) throws IOException {
+        this.socket = socket;
         socket.setSoTimeout(TIMEOUT_MILLIS);
         socket.setTcpNoDelay(true);
         input = new DataInputStream(socket.getInputStream());
         String handshake = """
                 GET /gremlin HTTP/1.1\r
-                Host: %s\r
+                Host: localhost\r
                 Connection: Upgrade\r
                 Upgrade: websocket\r
                 Sec-WebSocket-Version: 13\r
                 Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r
                 User-Agent: %s\r
                 \r
-                """.formatted(endpoint, userAgent);
+                """.formatted(userAgent);
         socket.getOutputStream().write(handshake.getBytes(StandardCharsets.US_ASCII));
         StringBuilder response = new StringBuilder();
         while (response.indexOf("\r\n\r\n") < 0) {
@@ -51,7 +59,7 @@ final class BlockingWebSocket implements AutoCloseable {
     /** Returns the payload of the next frame that is no ping, and responds to the pings before it. */
     byte[] readMessage() throws IOException {
         Frame frame = readFrame();
-        while (frame.opcode() == PING) {
+        while (frame.isPing()) {
             sendFrame(PONG, frame.payload());
             frame = readFrame();
         }

@@ -42,16 +42,17 @@ class KnownQueryIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void keepsASecondDelayedScriptOutOfTheRetriedTransaction() throws Exception {
+    void keepsAScriptDelayedOnAThirdConnectionOutOfTheRetriedTransaction() throws Exception {
         try (WebSocketProbe first = new WebSocketProbe(cluster.getEndpoint(0), "test");
-                WebSocketProbe delayed = new WebSocketProbe(cluster.getEndpoint(0), "test")) {
+                WebSocketProbe second = new WebSocketProbe(cluster.getEndpoint(0), "test");
+                WebSocketProbe third = new WebSocketProbe(cluster.getEndpoint(0), "test")) {
             for (String script : List.of("g.tx().begin()", "g.addV('debit')", "g.tx().rollback()", "g.tx().begin()")) {
                 first.submit("session", script);
             }
-            delayed.submit("session", "g.addV('fee')");
+            second.submit("session", "g.addV('fee')");
             first.submit("session", "g.tx().rollback()");
             first.submit("session", "g.tx().begin()");
-            delayed.submit("session", "g.addV('credit')");
+            third.submit("session", "g.addV('credit')");
             first.submit("session", "g.tx().commit()");
         }
 

@@ -615,6 +615,32 @@ class TransactionSessionTest {
         assertThat(readWrittenNumbers()).isEmpty();
     }
 
+    /** The client of {@code delayed} has sent both scripts before the rollback, and so before it reads any response. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void admitsNoScriptThatWasSentBeforeTheRefusalOfAnEarlierOne(boolean beginsAgain) throws Exception {
+        WebSocketProbe first = openProbe(0, DOTNET);
+        String write = "g.addV('%s').property('number', 1)".formatted(sessionId);
+        byte[] request = WebSocketProbe.encodeRequest(sessionId, write);
+        List<String> restart =
+                beginsAgain ? List.of("g.tx().rollback()", "g.tx().begin()") : List.of("g.tx().rollback()");
+        try (BlockingWebSocket delayed = new BlockingWebSocket(cluster.getEndpoint(0), DOTNET)) {
+            assertThat(first.submit(sessionId, "g.tx().begin()")).isEqualTo(OK);
+            for (int count = 0; count < 2; count++) {
+                for (String script : restart) {
+                    assertThat(first.submit(sessionId, script)).isEqualTo(OK);
+                }
+                delayed.sendMessage(request);
+                BlockingWebSocket.Frame frame = delayed.readFrame();
+                frame = frame.isPing() ? delayed.readFrame() : frame;
+                assertThat(WebSocketProbe.describeResponse(Unpooled.wrappedBuffer(frame.payload())))
+                        .startsWith("RETRYABLE: ");
+            }
+            first.submit(sessionId, "g.tx().commit()");
+            assertThat(readWrittenNumbers()).isEmpty();
+        }
+    }
+
     @Test
     void commitsEachBytecodeWriteOfAManagedSession() {
         Client session = cluster.openDriver(0).connect(sessionId, true);
