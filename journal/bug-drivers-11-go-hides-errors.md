@@ -12,4 +12,5 @@ answers only that challenge. Any response that the second reports as an error al
 break every Go program that follows the manual. Refusing an address after an unanswered challenge would let anyone behind the same load balancer lock the
 others out. For `HasNext()`, the request does not name the terminal method, and a response can only make it true or false.
 
-**Test.** `AccessTest.refusesAGoDriverWithoutCredentials` is expected to fail. `HasNext()` has no test: it needs the driver itself, which the tests cannot install.
+**Test.** `AccessTest.refusesAGoDriverWithoutCredentials` and `KnownDriverIssuesTest.letsHasNextOfGoTellAFailedRequestFromOneWithoutResults` imitate the driver,
+and are expected to fail.

@@ -9,4 +9,4 @@ Found by an independent model that tested the real Python driver, 3.7.4 and 3.8.
 **Why the server has no fix.** The request has the same bytes as one for `timedelta(hours=1)`. Refusing every duration from that driver
 would break the programs whose durations are below a day.
 
-**Test.** None: it needs the driver itself, which the tests cannot install.
+**Test.** `KnownDriverIssuesTest.storesNoTimedeltaOfPythonWithoutItsDays` sends what the driver does, and is expected to fail. The source of 3.8.3 has the same fault.

@@ -17,3 +17,4 @@ only where it is injected, compared or stored, directly or through its key. A `S
 are unfolded the same way.
 
 **Test.** `TransactionSessionTest.refusesTheMapsThatJavaScriptSendsForASetOrALong`, and `DriverArgumentCheckTest`.
+`KnownDriverIssuesTest.refusesASetOfJavaScriptThatIsUnfoldedFromARow` is expected to fail.

@@ -11,4 +11,4 @@ other, so it cannot be refused. The manual names the check that an application c
 
 **Cost.** None.
 
-**Test.** None.
+**Test.** `verification/known-issues/truncated_stream.sh` runs the driver, and is expected to fail.

@@ -13,3 +13,5 @@ fails as a lost connection. It has not run, so nothing is lost or wrong.
 | Keep idle connections open | Clients without credentials could then hold every connection |
 
 Credentials in the handshake avoid the timeout.
+
+`AccessTest.keepsAnIdlePooledConnectionOpenUntilItsFirstRequest` is expected to fail.

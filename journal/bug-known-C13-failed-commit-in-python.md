@@ -7,3 +7,5 @@ exception from that `close`, which skips its cleanup. [Three responses were trie
 
 A JavaScript driver without a user agent looks like a Python driver behind a proxy that removes it. A normal response to its `close` would let that one report a failed commit as applied, so its
 connection closes instead. The [manual](../docs/drivers.md#transactions) has the remedy for both.
+
+`KnownDriverIssuesTest.letsPythonFreeTheSessionOfAFailedCommit` is expected to fail.

@@ -16,6 +16,8 @@ import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.verification.cluster.TestCluster;
 import io.stratagraph.verification.faults.cluster.Certificates;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -250,6 +252,20 @@ class AccessTest {
             assertThat(response.get(60, TimeUnit.SECONDS)).contains("\"code\":401");
         } finally {
             socket.abort();
+        }
+    }
+
+    /** A driver authenticates a pooled connection with its first request, which is lost if it crosses the close. */
+    @Test
+    @Timeout(120)
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void keepsAnIdlePooledConnectionOpenUntilItsFirstRequest() throws Exception {
+        Socket connection = ((JdkSslContext) trustingContext)
+                .context()
+                .getSocketFactory()
+                .createSocket("localhost", cluster.getEndpoint(0).port());
+        try (BlockingWebSocket socket = new BlockingWebSocket(connection, "app Gremlin-Go.3.8.1")) {
+            assertThatThrownBy(socket::readFrame).isInstanceOf(SocketTimeoutException.class);
         }
     }
 
