@@ -18,8 +18,6 @@ public final class PingMessages {
 
     private static final String GRAPHSON_SUCCESS = "\"code\":200";
     private static final String GRAPHSON_PARTIAL_CONTENT = "\"code\":206";
-    private static final String GRAPHSON_TEMPLATE =
-            "{\"requestId\":\"%s\",\"status\":{\"code\":%s},\"result\":{\"meta\":{},\"data\":0}}";
 
     private PingMessages() {}
 
@@ -55,7 +53,7 @@ public final class PingMessages {
 
     private static byte[] encodeUnbounded(WireFormat format, UUID requestId, ResponseStatusCode status, String text) {
         if (format instanceof GraphSonFormat) {
-            return GRAPHSON_TEMPLATE
+            return "{\"requestId\":\"%s\",\"status\":{\"code\":%s},\"result\":{\"meta\":{},\"data\":0}}"
                     .formatted(status.isSuccess() ? requestId : text, status.getValue())
                     .getBytes(StandardCharsets.US_ASCII);
         }
