@@ -13,6 +13,10 @@ stores nothing wrong. It stops the load, with a message that names the line and 
 That loaded a second header with a number as a column name, such as `region,account,2025`. Such a row is now a header too if the number is a year or a date that the
 rows around it lack, if the values below it have another form than the one above in the id column or the name's column, or if the name interrupts a column of numbers.
 
-**Cost.** A second header is missed if it moves the id column, shares no other name, has a name such as `1`, and neither of the two columns changes its form.
+An independent model that tested loads found more. After line 21, `city,id,zip` passed for a row with a code, and `address1,account_id,zip` for one with an id; both now need a
+neighboring value of that kind. `1,Budi,ID` was refused near the start; a row with an email address as its id, or there with a numeric one in the first column, is now data.
+In a file of one column, an id that equals the header was skipped silently; it now gets a notice, and quotes make it a value.
 
-**Tests.** Two rows of `CsvLoaderTest.loadsAValueThatEqualsThePlainNameOfTheIdColumn`, and `loadsValuesThatEqualColumnNames`, which failed before; `stopsAtALaterHeaderWithNumericNames`.
+**Cost.** A second header is missed if it moves the id column, shares no other name, has a name such as `1`, and neither of the two columns changes its form. So is one that shares no name at all, unless it has a name like `card_id` between ids with digits.
+
+**Tests.** Two rows of `CsvLoaderTest.loadsAValueThatEqualsThePlainNameOfTheIdColumn`, and `loadsValuesThatEqualColumnNames`, which failed before; `stopsAtALaterHeaderWhoseNamesResembleValues`.

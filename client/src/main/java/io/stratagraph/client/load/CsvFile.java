@@ -49,6 +49,7 @@ final class CsvFile implements AutoCloseable {
     private final Deque<CsvRow> lookaheadRows = new ArrayDeque<>();
     private Charset charset;
     private int titleLineCount;
+    private long firstAmbiguousLine;
 
     CsvFile(Path path, CsvOptions options) throws IOException {
         this.path = path;
@@ -128,6 +129,11 @@ final class CsvFile implements AutoCloseable {
         return titleLineCount;
     }
 
+    /** Returns the first line that was skipped as a repeated header although it may be an id, or 0. */
+    long getFirstAmbiguousLine() {
+        return firstAmbiguousLine;
+    }
+
     /** Returns how many bytes of the file have been read. */
     long getPosition() throws IOException {
         return channel.position();
@@ -140,8 +146,10 @@ final class CsvFile implements AutoCloseable {
             boolean followsEmptyRow = false;
             while (!lookaheadRows.isEmpty() || rows.hasNext()) {
                 CsvRow row = lookaheadRows.isEmpty() ? rows.next() : lookaheadRows.remove();
+                boolean isOnlyColumn = plainHeaderDetector != null && header.hasOneColumn();
                 boolean isHeader = row.isHeader()
                         || (plainHeaderDetector != null
+                                && !(isOnlyColumn && header.isEscapedValue(row))
                                 && plainHeaderDetector.isHeader(
                                         row, row.line() <= MAX_TITLE_LINE_COUNT + 1, followsEmptyRow));
                 followsEmptyRow = row.isEmpty();
@@ -149,6 +157,9 @@ final class CsvFile implements AutoCloseable {
                     throw new CommandException(
                             "%s:%d: the row is a header that differs from the one in line %d, so the load stops here; give each header its own file, and delete a title line that names the id column. If the row is data, quote only the field that names a system column"
                                     .formatted(path, row.line(), titleLineCount + 1));
+                }
+                if (isHeader && isOnlyColumn && firstAmbiguousLine == 0) {
+                    firstAmbiguousLine = row.line();
                 }
                 if (!isHeader && !row.isEmpty()) {
                     return row;

@@ -109,6 +109,15 @@ final class CsvHeader {
         propertyColumns.add(column);
     }
 
+    boolean hasOneColumn() {
+        return systemPositions.size() + propertyColumns.size() == 1;
+    }
+
+    /** Returns whether {@code row} has one field, and quotes that the header lacks make it a value. */
+    boolean isEscapedValue(CsvRow row) {
+        return row.fields().size() == 1 && row.isFullyQuoted() && !header.isFullyQuoted();
+    }
+
     boolean isEdgeFile() {
         return isEdgeFile;
     }

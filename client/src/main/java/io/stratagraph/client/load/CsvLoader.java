@@ -52,6 +52,7 @@ public final class CsvLoader {
     }
 
     private final CsvOptions options;
+    private final Consumer<String> rowNotices;
     private final int batchRowCount;
     private final List<Path> vertexFiles = new ArrayList<>();
     private final List<Path> edgeFiles = new ArrayList<>();
@@ -63,6 +64,7 @@ public final class CsvLoader {
     public CsvLoader(List<Path> paths, CsvOptions options, int batchRowCount, Consumer<String> notices)
             throws IOException {
         this.options = options;
+        this.rowNotices = notices;
         this.batchRowCount = batchRowCount;
         for (Path path : paths) {
             if (Files.isRegularFile(path)) {
@@ -181,6 +183,11 @@ public final class CsvLoader {
                 if (!rows.isEmpty() && !loader.submit(new Batch(path, file.getHeader(), rows, getProgress(file)))) {
                     break;
                 }
+            }
+            if (hasLabel && file.getFirstAmbiguousLine() > 0) {
+                rowNotices.accept(
+                        "%s:%d: skipping this line and any like it as a repeated header; if it is an id, quote it and not the header"
+                                .formatted(path, file.getFirstAmbiguousLine()));
             }
             finishedBytes += file.getPosition();
             return isComplete;

@@ -19,6 +19,8 @@ final class PlainHeaderDetector {
     private static final Pattern NUMBER_OR_DATE = Pattern.compile(" *[-+]?\\d[-+\\d.,:/ TZ]*");
     private static final Pattern ID_CHARACTER = Pattern.compile("[\\d@]");
     private static final Pattern PERIOD = Pattern.compile("(?:19|20)\\d\\d(?:[-/].*)?");
+    private static final Pattern EMAIL_ADDRESS = Pattern.compile("[^@]+@[^@]+");
+    private static final Pattern ID_COLUMN_NAME = Pattern.compile("(?i:.*[_ ]id)|.*\\p{Ll}I[dD]");
     private static final int MAX_CODE_LENGTH = 2;
 
     private enum Form {
@@ -71,25 +73,35 @@ final class PlainHeaderDetector {
         String idField = getField(row, idPosition);
         int namePosition = row.findUnescapedField(idName);
         if (namePosition < 0) {
-            return !row.escapedPositions().get(idPosition) && (isTypedIdName(idField) || renamesOnlyIdColumn(row));
+            return !row.escapedPositions().get(idPosition)
+                    && (isTypedIdName(idField) || renamesOnlyIdColumn(row) || namesOtherIdColumn(row));
         }
         Set<String> names = header.getNormalizedFields();
         long sharedNameCount =
                 row.getNormalizedFields().stream().filter(names::contains).count();
         boolean hasId = idPosition < row.fields().size()
                 && !COLUMN_NAME.matcher(idField).matches()
-                && !namesPeriod(row, idPosition);
+                && !namesPeriod(row, idPosition)
+                && !isUnlikeNeighbors(
+                        idPosition, value -> !COLUMN_NAME.matcher(value).matches());
         if (namePosition == idPosition || 2 * sharedNameCount > names.size() || (!hasId && sharedNameCount > 1)) {
             return true;
+        }
+        if (EMAIL_ADDRESS.matcher(idField).matches()) {
+            return false;
         }
         boolean hasNumber = IntStream.range(0, row.fields().size())
                 .anyMatch(position -> Form.of(getField(row, position)) == Form.NUMBER && !namesPeriod(row, position));
         String name = getField(row, namePosition);
-        boolean isCode =
-                name.length() <= MAX_CODE_LENGTH && (!mayFollowTitle || (isUpperCase(name) && !followsEmptyRow));
+        boolean isCode = name.length() <= MAX_CODE_LENGTH
+                && (!mayFollowTitle || (isUpperCase(name) && !followsEmptyRow))
+                && !isUnlikeNeighbors(namePosition, value -> value.length() <= MAX_CODE_LENGTH);
         boolean resemblesHeader = !hasNumber && !hasId && !isCode;
+        boolean startsWithNumericId = idPosition == 0 && hasId && Form.of(idField) == Form.NUMBER;
         return (resemblesHeader
-                        || (mayFollowTitle && (precedesIds(name, namePosition) || mayBeFirstHeader(row, namePosition)))
+                        || (mayFollowTitle
+                                && !startsWithNumericId
+                                && (precedesIds(name, namePosition) || mayBeFirstHeader(row, namePosition)))
                         || changesForm(idPosition)
                         || changesForm(namePosition)
                         || interruptsNumbers(namePosition))
@@ -99,8 +111,13 @@ final class PlainHeaderDetector {
     /** Returns whether the field is a year or a date that the rows around it lack, like the name of a column of yearly totals. */
     private boolean namesPeriod(CsvRow row, int position) {
         return PERIOD.matcher(getField(row, position)).matches()
-                && !PERIOD.matcher(getField(previousRow, position)).matches()
-                && allFollowingMatch(position, value -> !PERIOD.matcher(value).matches());
+                && isUnlikeNeighbors(position, PERIOD.asMatchPredicate());
+    }
+
+    /** Returns whether values follow at {@code position}, and neither they nor the one above have {@code trait}. */
+    private boolean isUnlikeNeighbors(int position, Predicate<String> trait) {
+        return (getPreviousForm(position) == Form.BLANK || !trait.test(getField(previousRow, position)))
+                && allFollowingMatch(position, trait.negate());
     }
 
     /** A title above {@code row} is also a valid header, so the row counts as data only with evidence. */
@@ -183,6 +200,18 @@ final class PlainHeaderDetector {
     private boolean isTypedIdName(String field) {
         return field.regionMatches(true, 0, idName + ":", 0, idName.length() + 1)
                 && ColumnType.findByName(field.substring(idName.length() + 1)) != null;
+    }
+
+    /** Recognizes a row of only names, such as {@code card_id,number}, below an id that is no word. */
+    private boolean namesOtherIdColumn(CsvRow row) {
+        String idField = getField(row, idPosition);
+        return ID_COLUMN_NAME.matcher(idField).matches()
+                && ID_CHARACTER.matcher(getField(previousRow, idPosition)).find()
+                && row.fields().size() > 1
+                && row.fields().stream()
+                        .allMatch(field ->
+                                field != null && COLUMN_NAME.matcher(field).matches())
+                && allFollowingMatch(idPosition, value -> Form.of(value) != Form.WORD);
     }
 
     /** One value can equal the name of its column by chance, so this needs two other columns. An export of checkboxes has many such values. */

@@ -427,7 +427,9 @@ class CsvLoaderTest {
                 "id | id,a,b,c",
                 "id | name,id,b,c",
                 "id | id:String,a,b,c",
-                "id | number,name,email,country"
+                "id | number,name,email,country",
+                "account_id | card_id,number,brand,owner",
+                "key | cardId,number,brand,owner"
             })
     void stopsAtAPlainHeaderWithOtherColumns(String idName, String secondHeader) {
         useColumnNames(Map.of("~id", idName));
@@ -465,6 +467,9 @@ class CsvLoaderTest {
                 "account | 2 | type,account,balance:Int/account,acme,10/person,bob,20",
                 "user | 3 | role,user,age/user,ann,31/admin,bob,42/admin,cat,27",
                 "email | 2 | email,channel/a@example.test,email/b@example.test,sms",
+                "id | 3 | id,name,document/1,Budi,ID/2,Ann,passport/3,Cy,visa",
+                "email | 2 | email,contact/a@example.test,email/b@example.test,+4912345",
+                "column | 3 | column,type/address1,text/card_id,number/brand,text",
                 "id | 2 | city,id,country/Bali,ann,ID/Rome,bob,IT",
                 "user | 3 | user,role,since/ann,admin,2019/bob,user,2025/cat,guest,2021"
             })
@@ -517,9 +522,12 @@ class CsvLoaderTest {
                 "a%d,Rome,7 | 1,key,2 | 10,bob,20",
                 "ann,Rome%d,7 | region,key,1 | north,bob,20",
                 "ann,Rome,%d | region,key,2025 | north,bob,20",
+                "ann,Rome,%d | town,KEY,zip | Paris,bob,75001",
+                "ann,Rome,%d | address1,key,zip | Via Roma,bob,75001",
+                "ann,Rome,%d | home-town,key,zip | Paris,bob,75001",
                 "%d,5,7 | 1,key,2 | 10,1001,20"
             })
-    void stopsAtALaterHeaderWithNumericNames(String rowFormat, String secondHeader, String followingRow) {
+    void stopsAtALaterHeaderWhoseNamesResembleValues(String rowFormat, String secondHeader, String followingRow) {
         useColumnNames(Map.of("~id", "key"));
         StringBuilder csv = new StringBuilder("key,city,total\n");
         for (int index = 0; index < 30; index++) {
@@ -528,6 +536,22 @@ class CsvLoaderTest {
         csv.append(secondHeader).append('\n').append(followingRow);
         assertThatThrownBy(() -> loadFiles(csv.toString().getBytes(UTF_8)))
                 .hasMessageContaining("0.csv:32: the row is a header");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"city,id,zip", "CITY,ID,ZIP"})
+    void stopsAtALaterHeaderThatMovesAnIdColumnOfTwoLetters(String secondHeader) {
+        useColumnNames(Map.of("~id", "id"));
+        String csv = "id,name,age\n" + "ann,Ann,30\n".repeat(30) + secondHeader + "\nParis,bob,75001";
+        assertThatThrownBy(() -> loadFiles(csv.getBytes(UTF_8))).hasMessageContaining("0.csv:32: the row is a header");
+    }
+
+    @Test
+    void reportsAnIdThatEqualsTheNameOfTheOnlyColumnUnlessItIsQuoted() throws Exception {
+        useColumnNames(Map.of("~id", "user"));
+        assertThat(loadFiles("user\nann\nUser\n\"user\"\n".getBytes(UTF_8)).vertexRowCount())
+                .isEqualTo(2);
+        assertThat(notices).singleElement().asString().contains("0.csv:3: skipping", "quote it");
     }
 
     @ParameterizedTest
