@@ -10,8 +10,11 @@ first edge without a vertex, and so did every `--resume`: 73 of 18,620 edges cam
 **Fix.** An edge that the cluster refuses for a missing vertex is omitted and counted. The restore ends, names ten such edges and exits with 1. If a
 client dropped the vertex, the final count of vertices fails instead, and the restore can be resumed.
 
+Another independent model found the same for two edges with one id, after 0.1.0 had lost the claim; the message blamed a client. An edge whose supplied id is taken is
+now omitted too if the backup's files have another edge with that id, as `graph repair` would remove it. Otherwise the restore fails as before.
+
 **Rejected.** Creating the missing vertices would invent labels. Checking the edges in `backup verify` needs all vertex ids in memory.
 
 **Cost.** The loader halves a refused batch, so each omitted edge takes up to 22 requests. Not measured at scale.
 
-**Test.** `LoadAndRestoreTargetTest.restoreOmitsOnlyTheEdgesWhoseVertexTheBackupLacks`.
+**Test.** `LoadAndRestoreTargetTest.restoreOmitsOnlyTheEdgesWhoseVertexTheBackupLacks` and `restoreKeepsOneOfTheEdgesThatShareAnId`.

@@ -89,7 +89,7 @@ final class BackupRestoreCommand implements Callable<Integer> {
         client.callWithRetries(RestoreBatch.END_OPERATION, digest.getBytes(StandardCharsets.UTF_8));
         if (omittedEdgeCount > 0) {
             throw new CommandException(
-                    "The backup is of a damaged graph: omittedEdgeCount=%d of its edgeCount=%d lack a vertex. The restore has ended with all other elements. Among the omitted: %s"
+                    "The backup is of a damaged graph: omittedEdgeCount=%d of its edgeCount=%d lack a vertex or repeat an id. The restore has ended with all other elements. Among the omitted: %s"
                             .formatted(
                                     omittedEdgeCount,
                                     manifest.edgeCount(),

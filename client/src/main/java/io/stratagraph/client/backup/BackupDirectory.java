@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -89,5 +90,15 @@ public record BackupDirectory(Path path) {
             }
         }
         return files;
+    }
+
+    void forEachBlock(ElementKind kind, int partitionCount, Consumer<byte[]> action) throws IOException {
+        for (int partition = 0; partition < partitionCount; partition++) {
+            try (BlockFile.Reader blocks = new BlockFile.Reader(getDataFile(kind, partition))) {
+                for (byte[] block = blocks.readBlock(); block != null; block = blocks.readBlock()) {
+                    action.accept(block);
+                }
+            }
+        }
     }
 }

@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 
 /** Summarizes vertices or edges, regardless of their order and partitions. {@code hashSum} adds up 64 bits of each one's SHA-256. */
@@ -37,15 +39,12 @@ public record ElementDigest(long count, long hashSum) {
 
     public static ElementDigest digestBackup(BackupDirectory directory, BackupManifest manifest, ElementKind kind)
             throws IOException {
-        ElementDigest digest = EMPTY;
-        for (int partition = 0; partition < manifest.partitionCount(); partition++) {
-            try (BlockFile.Reader blocks = new BlockFile.Reader(directory.getDataFile(kind, partition))) {
-                for (byte[] block = blocks.readBlock(); block != null; block = blocks.readBlock()) {
-                    digest = digest.addDigest(digestBlock(kind, block));
-                }
-            }
-        }
-        return digest;
+        AtomicReference<ElementDigest> digest = new AtomicReference<>(EMPTY);
+        directory.forEachBlock(
+                kind,
+                manifest.partitionCount(),
+                block -> digest.accumulateAndGet(digestBlock(kind, block), ElementDigest::addDigest));
+        return Objects.requireNonNull(digest.get());
     }
 
     /** The order of an element's property keys can depend on the cluster that has stored it. */

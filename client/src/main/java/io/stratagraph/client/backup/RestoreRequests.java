@@ -4,6 +4,7 @@ import io.stratagraph.client.AdminClient;
 import io.stratagraph.client.load.BatchSender;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.protocol.backup.RestoreBatch;
 import io.stratagraph.protocol.load.LoadBatch;
@@ -15,9 +16,11 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
-/** Turns the batches of one restore into requests, and collects the vertices that violate a constraint and the edges that lack a vertex. Thread-safe. */
+/** Turns the batches of one restore into requests, and collects the vertices that violate a constraint and the edges that lack a vertex or whose id is taken. Thread-safe. */
 public final class RestoreRequests {
     record Violation(LoadRow.WholeVertexRow row, String cause) {}
+
+    record EdgeConflict(EdgeKey key, String cause) {}
 
     /** How every release begins its refusal of an edge whose vertex does not exist. */
     private static final String MISSING_VERTEX_PREFIX = "No vertex has id=";
@@ -26,6 +29,7 @@ public final class RestoreRequests {
 
     private final String digest;
     private final Queue<Violation> violations = new ConcurrentLinkedQueue<>();
+    private final Queue<EdgeConflict> edgeConflicts = new ConcurrentLinkedQueue<>();
     private final AtomicLong omittedEdgeCount = new AtomicLong();
     private final Queue<String> omittedEdgeDescriptions = new ConcurrentLinkedQueue<>();
 
@@ -45,7 +49,7 @@ public final class RestoreRequests {
         return new BatchSender(servers.stream().map(this::createCaller).toList());
     }
 
-    /** Returns how many edges were not added, because the cluster lacks one of their vertices. */
+    /** Returns how many edges were not added, because the backup lacks one of their vertices or has their id twice. */
     public long getOmittedEdgeCount() {
         return omittedEdgeCount.get();
     }
@@ -59,6 +63,17 @@ public final class RestoreRequests {
     List<Violation> endUniqueChecks() {
         checksUniqueValues = false;
         return List.copyOf(violations);
+    }
+
+    /** Returns the edges that were not added, because the cluster has a different edge with their supplied id. */
+    List<EdgeConflict> listEdgeConflicts() {
+        return List.copyOf(edgeConflicts);
+    }
+
+    void omitEdge(EdgeKey key, String cause) {
+        if (omittedEdgeCount.incrementAndGet() <= MAX_LISTED_EDGE_COUNT) {
+            omittedEdgeDescriptions.add("edge=%s: %s".formatted(key, cause));
+        }
     }
 
     private Function<LoadBatch, LoadResult> createCaller(AdminClient server) {
@@ -81,9 +96,13 @@ public final class RestoreRequests {
                 } else if (exception.getDetail().startsWith(MISSING_VERTEX_PREFIX)
                         && batch.rows().size() == 1
                         && batch.rows().getFirst() instanceof LoadRow.EdgeRow(EdgeRecord edge)) {
-                    if (omittedEdgeCount.incrementAndGet() <= MAX_LISTED_EDGE_COUNT) {
-                        omittedEdgeDescriptions.add("edge=%s: %s".formatted(edge.key(), exception.getDetail()));
-                    }
+                    omitEdge(edge.key(), exception.getDetail());
+                    return LoadResult.EMPTY;
+                } else if (exception.getCode() == ErrorCode.CONSTRAINT_VIOLATION
+                        && batch.rows().size() == 1
+                        && batch.rows().getFirst() instanceof LoadRow.EdgeRow(EdgeRecord edge)
+                        && edge.key().supplied()) {
+                    edgeConflicts.add(new EdgeConflict(edge.key(), exception.getDetail()));
                     return LoadResult.EMPTY;
                 }
                 throw exception;

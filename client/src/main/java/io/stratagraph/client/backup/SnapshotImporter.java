@@ -102,6 +102,8 @@ public final class SnapshotImporter {
             awaitBatches();
             if (kind == ElementKind.VERTICES) {
                 importDuplicates();
+            } else {
+                omitDuplicateEdges();
             }
         }
         if (submittedRowCount != manifest.vertexCount() + manifest.edgeCount()) {
@@ -132,6 +134,15 @@ public final class SnapshotImporter {
             loader.submit(new Batch(directory.path(), List.of(violation.row()), getProgress()));
         }
         awaitBatches();
+    }
+
+    /** A graph that has lost the claim of an edge id can have several edges with it. The first to be restored keeps it. */
+    private void omitDuplicateEdges() throws IOException {
+        List<RestoreRequests.EdgeConflict> conflicts = requests.listEdgeConflicts();
+        if (!conflicts.isEmpty()) {
+            new BackupDuplicates(directory, manifest).checkEdgeConflicts(conflicts);
+            conflicts.forEach(conflict -> requests.omitEdge(conflict.key(), "Another edge of the backup has its id"));
+        }
     }
 
     private double getProgress() {

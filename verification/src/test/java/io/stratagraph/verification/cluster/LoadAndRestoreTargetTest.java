@@ -12,6 +12,7 @@ import io.stratagraph.protocol.backup.BackupMethods;
 import io.stratagraph.protocol.backup.RestoreBatch;
 import io.stratagraph.protocol.load.LoadBatch;
 import io.stratagraph.verification.cluster.TestCluster.CommandResult;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,9 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.apache.commons.io.function.IOFunction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -72,6 +76,11 @@ class LoadAndRestoreTargetTest {
 
     @BeforeEach
     void emptyTarget() {
+        AdminClient client = new AdminClient(target.getEndpoint(0));
+        byte[] digest = client.callWithRetries(RestoreBatch.STATUS_OPERATION, new byte[0]);
+        if (digest.length > 0) {
+            client.callWithRetries(RestoreBatch.END_OPERATION, digest);
+        }
         target.runSuccessfully("query", "g.V().drop()");
     }
 
@@ -226,8 +235,62 @@ class LoadAndRestoreTargetTest {
                 .isEmpty();
     }
 
+    @Test
+    void restoreKeepsOneOfTheEdgesThatShareAnId(@TempDir Path output) throws Exception {
+        Path damaged = output.resolve("damaged");
+        Path later = output.resolve("later");
+        target.runSuccessfully(
+                "query",
+                "g.addV().property(id, 'a').as('a').addV().property(id, 'b').addE('paid').to('a').property(id, 'p')");
+        target.runSuccessfully("backup", "create", damaged.toString());
+        target.runSuccessfully("query", "g.E('p').drop()");
+        target.runSuccessfully("query", "g.V('a').addE('paid').to(V('b')).property(id, 'p')");
+        target.runSuccessfully("backup", "create", later.toString());
+        editEdgeFiles(damaged, 2, name -> {
+            ByteArrayOutputStream file = new ByteArrayOutputStream();
+            try (GZIPOutputStream gzip = new GZIPOutputStream(file)) {
+                for (Path origin : List.of(damaged, later)) {
+                    try (GZIPInputStream blocks = new GZIPInputStream(Files.newInputStream(origin.resolve(name)))) {
+                        byte[] bytes = blocks.readAllBytes();
+                        // Each file ends with a block length of 0.
+                        gzip.write(bytes, 0, bytes.length - (origin.equals(later) ? 0 : Integer.BYTES));
+                    }
+                }
+            }
+            return file.toByteArray();
+        });
+        target.runSuccessfully("query", "g.V().drop()");
+
+        CommandResult result = target.runCommand("backup", "restore", "--allow-drop", damaged.toString());
+
+        assertThat(result.exitStatus()).isOne();
+        assertThat(result.errorOutput())
+                .contains("omittedEdgeCount=1 of its edgeCount=2", "Another edge of the backup");
+        assertThat(target.runSuccessfully("query", "g.V().bothE().id()").lines())
+                .containsExactly("p", "p");
+        assertThat(new AdminClient(target.getEndpoint(0)).call(RestoreBatch.STATUS_OPERATION, new byte[0]))
+                .isEmpty();
+    }
+
+    @Test
+    void resumeRefusesAnEdgeIdThatAClientHasTaken(@TempDir Path output) throws IOException {
+        target.runSuccessfully("query", "g.addV().property(id, 'a').as('a').addE('paid').to('a').property(id, 'p')");
+        target.runSuccessfully("backup", "create", output.toString());
+        target.runSuccessfully("query", "g.V().drop()");
+        interruptRestore(output.toString());
+        target.runSuccessfully("query", "g.E('p').drop()");
+        target.runSuccessfully("query", "g.V('a').as('a').addE('knows').to('a').property(id, 'p')");
+
+        assertResumeIsRefused(output.toString(), "has written the edge with id=p");
+    }
+
     /** Gives the backup in {@code destination} the {@code edgeCount} edges of that in {@code origin}, with valid checksums. */
     private static void replaceEdges(Path destination, Path origin, int edgeCount) throws Exception {
+        editEdgeFiles(destination, edgeCount, name -> Files.readAllBytes(origin.resolve(name)));
+    }
+
+    private static void editEdgeFiles(Path destination, int edgeCount, IOFunction<String, byte[]> contentByName)
+            throws Exception {
         Path manifest = destination.resolve("manifest.json");
         Files.writeString(
                 manifest,
@@ -236,7 +299,9 @@ class LoadAndRestoreTargetTest {
         StringBuilder lines = new StringBuilder();
         for (String line : Files.readAllLines(checksums)) {
             String name = line.substring(line.lastIndexOf(' ') + 1);
-            byte[] content = Files.readAllBytes((name.startsWith("edges-") ? origin : destination).resolve(name));
+            byte[] content = name.startsWith("edges-")
+                    ? contentByName.apply(name)
+                    : Files.readAllBytes(destination.resolve(name));
             Files.write(destination.resolve(name), content);
             lines.append("%s  %s\n"
                     .formatted(
