@@ -143,6 +143,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Starts one node if it is down and returns when it serves. */
     public void startNode(String name) throws IOException, InterruptedException {
         requireNoOtherServer(List.of(getNode(name)));
+        requireNoOtherCluster();
         launchNode(name);
         ReadinessWaiter.waitUntilReady(directory, List.of(getNode(name)), stallCheck);
     }
@@ -155,6 +156,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Adds a node on the next two ports and returns it when it serves. */
     public LocalNode addNode(NodeRole role) throws IOException, InterruptedException {
+        requireNoOtherCluster();
         String name = updateNodes(cluster -> {
                     List<LocalNode> nodes = new ArrayList<>(cluster.nodes());
                     int port =
@@ -208,6 +210,13 @@ public final class LocalCluster implements AutoCloseable {
     @Override
     public void close() throws InterruptedException {
         terminateNodes(getNodes(), true);
+    }
+
+    /** A node of a copied directory has the secret and the {@code --metadata} of the original, and would join it. */
+    private void requireNoOtherCluster() throws IOException, InterruptedException {
+        requireNoOtherServer(getNodes().stream()
+                .filter(node -> node.findProcess().isEmpty() && node.runsInOtherCluster())
+                .toList());
     }
 
     private void requireNoOtherServer(List<LocalNode> nodes) throws IOException, InterruptedException {

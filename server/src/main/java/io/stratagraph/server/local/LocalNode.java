@@ -51,11 +51,19 @@ public record LocalNode(String name, String role, long pid, int port, int adminP
 
     /** Returns the process if it is running or paused. */
     public Optional<ProcessHandle> findProcess() {
-        return ProcessHandle.of(pid).filter(process -> {
-            ProcessHandle.Info info = process.info();
-            return info.commandLine().orElse("").contains(toProcessMarker() + " ")
-                    && info.arguments().stream().flatMap(Arrays::stream).noneMatch(this::namesOtherCluster);
-        });
+        return ProcessHandle.of(pid).filter(process -> matchesProcess(process, false));
+    }
+
+    /** Returns whether a node with this name and port runs from another directory, such as the original of a copy. */
+    public boolean runsInOtherCluster() {
+        return ProcessHandle.allProcesses().anyMatch(process -> matchesProcess(process, true));
+    }
+
+    private boolean matchesProcess(ProcessHandle process, boolean isInOtherCluster) {
+        ProcessHandle.Info info = process.info();
+        return info.commandLine().orElse("").contains(toProcessMarker() + " ")
+                && info.arguments().stream().flatMap(Arrays::stream).anyMatch(this::namesOtherCluster)
+                        == isInOtherCluster;
     }
 
     /** A copy of a cluster's directory lists the processes of the original. One that was moved left no cluster at its old path. */

@@ -94,6 +94,12 @@ class ClusterStartTest {
                     TestCluster.runWithoutEndpoint(Stream.of("cluster", "start", "--directory=" + copy)),
                     1,
                     "another server uses its port");
+            assertFailure(
+                    TestCluster.runWithoutEndpoint(
+                            Stream.of("cluster", "add", "--role=storage", "--directory=" + copy)),
+                    1,
+                    "another server uses its port");
+            assertThat(LocalCluster.open(copy).getNodes()).hasSize(3);
             assertThat(TestCluster.runWithoutEndpoint(Stream.of("cluster", "stop", "--directory=" + copy))
                             .output())
                     .startsWith("Stopped no node");
