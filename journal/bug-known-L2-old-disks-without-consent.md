@@ -14,5 +14,9 @@ power failure.
 
 **Cost.** The whole cluster waits for the operator after such a loss. One new message, from feature version 3.
 
+The reproductions of the [interrupted repair](bug-membership-6-interrupted-repair.md) and the [large batch](bug-membership-10-repair-batch-too-large.md) expect it to resume
+unasked. They have this bug's trigger: every replica of a partition is old, since a current one would win the election. So no rule on the disks serves both. Consent by
+timeout would, but the repair removes values and edges from intact partitions, and nobody may be watching.
+
 **Tests.** `RecoveryTraceTest.lostCommitWaitsForConsentAndReturnsWithTheCurrentDisk`, which failed before the fix. The scenario
 `old_majority` now requires the refusal too. `lostCommitOfOnePartitionWaitsForConsent` shows the loss without a witness, and is expected to fail.

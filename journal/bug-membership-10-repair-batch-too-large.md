@@ -13,3 +13,6 @@ large, and the cluster served no request.
 
 **Tests.** `RecoveryTraceTest.repairsMoreLargeVerticesThanOneTransactionMayChange` and
 `statusNamesTheErrorOfARecoveryThatKeepsFailing`, which failed before the fix.
+
+**The reproduction** waits for a repair without a command, and so no longer reaches it: old disks [need consent](bug-known-L2-old-disks-without-consent.md). With
+`cluster recover --accept-data-loss` added, one attempt repaired all 380 second holders, and every node was ready 12 s after the restart.

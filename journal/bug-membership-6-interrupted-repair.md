@@ -13,3 +13,6 @@ more element after the commit digests, which release 0.2.0 ignores and resets to
 **Cost.** None.
 
 **Tests.** `RecoveryTraceTest.interruptedRepairStillFollowsTheIntactPartition`, which failed before the fix.
+
+**The reproduction** waits for a repair without a command, and so no longer reaches it: old disks [need consent](bug-known-L2-old-disks-without-consent.md). With
+`cluster recover --accept-data-loss` added, the leader was killed after 84 repairs, and of 18,842 edges per label none was missing and none came back.
