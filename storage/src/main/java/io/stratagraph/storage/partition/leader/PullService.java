@@ -97,7 +97,7 @@ public final class PullService {
                 log.getEnd(),
                 loadedRecords != null ? loadedRecords : log.readAfter(partition.appliedPosition(), maxByteCount),
                 collectPendingPostings(knownTimestamp, readTimestamp, PENDING_LIMIT_MULTIPLE * maxByteCount),
-                knownTimestamp == PullRequest.NO_TIMESTAMP ? Long.MAX_VALUE : term.locks.getOldestTimestamp());
+                knownTimestamp == PullRequest.NO_TIMESTAMP ? Long.MAX_VALUE : term.locks.getOldestWriteTimestamp());
     }
 
     /** Returns null if the postings exceed {@code maxByteCount}, or are slow to derive. */

@@ -101,11 +101,14 @@ public final class LockTable {
         return visible.reversed();
     }
 
-    /** Returns the lowest {@code minCommitTimestamp} in the table, or {@link Long#MAX_VALUE} if it is empty. */
-    public long getOldestTimestamp() {
-        return transactions.isEmpty()
-                ? Long.MAX_VALUE
-                : transactions.get(transactions.firstLongKey()).prepared.getMinCommitTimestamp();
+    /** Returns the lowest {@code minCommitTimestamp} of the transactions with mutations, or {@link Long#MAX_VALUE}. */
+    public long getOldestWriteTimestamp() {
+        for (PendingTransaction transaction : transactions.values()) {
+            if (!transaction.prepared.getMutations().isEmpty()) {
+                return transaction.prepared.getMinCommitTimestamp();
+            }
+        }
+        return Long.MAX_VALUE;
     }
 
     /** Returns a footprint in the table that conflicts with one of {@code requested}, or null. */

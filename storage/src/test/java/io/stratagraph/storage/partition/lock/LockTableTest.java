@@ -57,6 +57,12 @@ class LockTableTest {
 
             assertThat(table.mayHaveWriter(VERTEX.hashCode()))
                     .isEqualTo(held.stream().anyMatch(Access::isWrite));
+            assertThat(table.getOldestWriteTimestamp())
+                    .isEqualTo(held.stream()
+                            .filter(Access::isWrite)
+                            .mapToLong(write -> write.transaction.prepared.getMinCommitTimestamp())
+                            .min()
+                            .orElse(Long.MAX_VALUE));
             long readTimestamp = random.nextInt(timestamp + 2);
             VertexQuery query = new VertexQuery(List.of(), List.of(), true, List.of(access.key));
             assertThat(table.mayHaveWriter(VERTEX.hashCode(), new ReadOperation.Vertices(query, List.of())))
