@@ -16,5 +16,6 @@
   For a test in the client, the server receives the same requests as from two checks of recent payments, which must not conflict, so no rule separates them.
 - **Cost:** A check that is written as `coalesce(check, addE())` conflicts as under the default isolation. Any other that neither rejects the added edge nor aggregates conflicts
   with a concurrent edge between the same two vertices, and may read the neighbor in one more round trip.
+  Beside 12 clients that added edges between that same pair, one of six such writes timed out after 2 s; the manual's example and checks by `sum()` or of the neighbor never did.
 - **Tests:** `ConcurrentUpsertTest.validatesTheWindowOfASnapshotUpsert` and `validatesAWindowThatAnEarlierRequestRead`.
   `SnapshotEdgeCheckTest.refusesTheSecondUpsertWhoseClientTestsTheWindow` is expected to fail.
