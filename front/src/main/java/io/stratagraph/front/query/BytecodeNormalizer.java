@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -57,6 +58,10 @@ final class BytecodeNormalizer {
             Set.of("withBulk", "withPath", "withSack", "withSideEffect", "withoutStrategies");
 
     private Map<String, Object> options = Map.of();
+
+    /** The arguments of steps before {@link ElementOperands#resolveElementIds}. */
+    private Map<Bytecode.Instruction, List<?>> unresolvedArguments = Map.of();
+
     private boolean hasWithSource;
     private int stepCount;
     private boolean mutating;
@@ -97,6 +102,30 @@ final class BytecodeNormalizer {
             TieBreakerInserter.insertInto(normalized);
         }
         return normalized;
+    }
+
+    /** Returns the digest that release 0.2.0 computes for the normalized {@code statements}, or null if it normalizes them alike. */
+    @Nullable
+    String computePreviousDigest(List<Statement> statements) {
+        if (!hasSort && unresolvedArguments.isEmpty()) {
+            return null;
+        }
+        return QueryDigest.computeDigest(
+                statements.stream()
+                        .map(statement ->
+                                statement.withBytecode(TieBreakerInserter.copyWithPreviousRules(statement.bytecode())))
+                        .toList(),
+                unresolvedArguments);
+    }
+
+    private void resolveElementIds(Bytecode.Instruction step) {
+        List<?> formerArguments = ElementOperands.resolveElementIds(step);
+        if (formerArguments != null) {
+            if (unresolvedArguments.isEmpty()) {
+                unresolvedArguments = new IdentityHashMap<>();
+            }
+            unresolvedArguments.put(step, formerArguments);
+        }
     }
 
     private void addSource(Bytecode target, String operator, Object[] arguments) {
@@ -172,7 +201,7 @@ final class BytecodeNormalizer {
                             StepArguments.checkNotFullTextHint(
                                     step.getOperator().equals("has") ? argument : null);
                         }
-                        ElementOperands.resolveElementIds(step);
+                        resolveElementIds(step);
                     }
                 }
                 case UNSUPPORTED ->

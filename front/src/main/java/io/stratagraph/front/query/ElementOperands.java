@@ -43,11 +43,15 @@ public final class ElementOperands {
         }
     }
 
-    /** Replaces each element that {@code step} compares with an id by its own id. */
-    static void resolveElementIds(Bytecode.Instruction step) {
-        if (comparesToken(step, "hasId", T.id)) {
-            Arrays.<@Nullable Object>asList(step.getArguments()).replaceAll(ElementOperands::replaceElements);
+    /** Replaces each element that {@code step} compares with an id by its own id. Returns the former arguments, or null if it has none. */
+    static @Nullable List<@Nullable Object> resolveElementIds(Bytecode.Instruction step) {
+        List<@Nullable Object> arguments = Arrays.asList(step.getArguments());
+        if (!comparesToken(step, "hasId", T.id) || !containsElement(arguments)) {
+            return null;
         }
+        List<@Nullable Object> formerArguments = new ArrayList<>(arguments);
+        arguments.replaceAll(ElementOperands::replaceElements);
+        return formerArguments;
     }
 
     private static boolean comparesToken(Bytecode.Instruction step, String stepName, T token) {

@@ -239,7 +239,12 @@ public final class Query {
     public List<String> computeFingerprints() {
         List<String> fingerprints = new ArrayList<>(2);
         if (!hasArgumentStatements) {
-            fingerprints.add(QueryDigest.computeDigest(statements));
+            String digest = QueryDigest.computeDigest(statements);
+            String previousDigest = normalizer.computePreviousDigest(statements);
+            if (previousDigest != null && !previousDigest.equals(digest)) {
+                fingerprints.add(previousDigest);
+            }
+            fingerprints.add(digest);
         }
         if (script != null) {
             fingerprints.add(QueryDigest.computeDigest(List.of(script, bindings)));

@@ -33,8 +33,10 @@ final class QueryDigest {
     private static final int DIGEST_BYTES = 16;
 
     private final MessageDigest digest;
+    private final Map<Bytecode.Instruction, List<?>> replacedArguments;
 
-    private QueryDigest() {
+    private QueryDigest(Map<Bytecode.Instruction, List<?>> replacedArguments) {
+        this.replacedArguments = replacedArguments;
         try {
             digest = MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
@@ -43,11 +45,16 @@ final class QueryDigest {
     }
 
     static String computeDigest(Object value) {
-        return Base64.getEncoder().withoutPadding().encodeToString(hashValue(value));
+        return computeDigest(value, Map.of());
     }
 
-    private static byte[] hashValue(@Nullable Object value) {
-        QueryDigest hasher = new QueryDigest();
+    /** Hashes each step that is a key of {@code replacedArguments} as if it had those arguments. */
+    static String computeDigest(Object value, Map<Bytecode.Instruction, List<?>> replacedArguments) {
+        return Base64.getEncoder().withoutPadding().encodeToString(hashValue(value, replacedArguments));
+    }
+
+    private static byte[] hashValue(@Nullable Object value, Map<Bytecode.Instruction, List<?>> replacedArguments) {
+        QueryDigest hasher = new QueryDigest(replacedArguments);
         hasher.addValue(value);
         return Arrays.copyOf(hasher.digest.digest(), DIGEST_BYTES);
     }
@@ -68,7 +75,11 @@ final class QueryDigest {
             case Bytecode bytecode ->
                 addSequence('B', List.of(bytecode.getSourceInstructions(), bytecode.getStepInstructions()));
             case Bytecode.Instruction step ->
-                addSequence('I', List.of(step.getOperator(), Arrays.asList(step.getArguments())));
+                addSequence(
+                        'I',
+                        List.of(
+                                step.getOperator(),
+                                replacedArguments.getOrDefault(step, Arrays.asList(step.getArguments()))));
             case P<?> predicate -> addPredicate(predicate);
             case TraversalStrategyProxy<?> strategy ->
                 addSequence(
@@ -114,7 +125,10 @@ final class QueryDigest {
 
     private void addUnordered(char tag, Collection<?> items) {
         addHeader(tag, items.size());
-        items.stream().map(QueryDigest::hashValue).sorted(Arrays::compare).forEach(digest::update);
+        items.stream()
+                .map(item -> hashValue(item, replacedArguments))
+                .sorted(Arrays::compare)
+                .forEach(digest::update);
     }
 
     private void addText(char tag, String text) {

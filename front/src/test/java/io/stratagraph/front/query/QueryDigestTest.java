@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
+import org.apache.tinkerpop.gremlin.structure.util.reference.ReferenceVertex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -82,6 +83,22 @@ class QueryDigestTest {
                         computeFingerprints(
                                 "g.V().has('n', within(1, 2.5d)).limit(1).addE('paid').to(mergeV([(T.id): 'b'])).property('at', datetime('2025-01-01T00:00:00Z')).iterate()"))
                 .containsExactly("tqR+Ye6bSqVS6myPtRuo1Q", "hZd296u67H5z2PPRZl85LA");
+    }
+
+    /** The digests were computed by release 0.2.0, which normalizes these writes differently. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            sTbdRuAKlnVOOKSBsWj/tQ | g.V().hasId(v).drop()
+            Dwr8kSyozUYdvuHzS1FLpw | g.V().not(has(T.id,within(v,2))).drop()
+            QEXbwo+5iBQdb+nUQaiIVg | g.V().where(outE().order().by('t').limit(1)).order().by('s').limit(1).drop()
+            3mTKeQ98O6dUR+n7QVVy5Q | g.V().local(outE().order().by('t').limit(1)).order().by('s').limit(1).drop()
+            """)
+    void matchesBytecodeThatThePreviousReleaseStored(String storedDigest, String script) {
+        Query query = Query.fromBytecode(Query.parseTraversal(script, Map.of("v", new ReferenceVertex("s", "l"))));
+        String normalized = query.getStatements().toString();
+
+        assertThat(query.computeFingerprints()).contains(storedDigest);
+        assertThat(query.getStatements()).hasToString(normalized);
     }
 
     private static List<String> computeFingerprints(String script) {
