@@ -48,6 +48,8 @@ class QueryPlanTest {
             g.V(1).local(out().match(__.as('a').out().as('b')))     | match
             g.V(1).valueMap().by(unfold())                          | by
             g.V(1).repeat(out().fold().unfold()).times(2)           | repeat
+            g.V(1).repeat(out()).times(2).as('x').emit().repeat(in()).times(1) | repeat
+            g.V(1).repeat(out()).emit().as('x').times(2).repeat(in())          | repeat
             g.V(1).outE().as('e').inV().select('e').otherV()        | otherV
             g.V(1).bothE().repeat(otherV().bothE()).times(9)        | otherV
             g.V(1).where(addV('x'))                                 | where

@@ -40,6 +40,9 @@ final class RepeatBuilder {
         while (acceptsStep(builder.steps.peekName())) {
             addStep(builder.steps.next());
         }
+        // as() adds no step in TinkerPop, so what follows it still belongs to this loop.
+        requireSupport(
+                !acceptsStep(builder.steps.peekNameAfterLabels()), "as() separates it from its emit() or until()");
         Object[] arguments = requireType(repeat, Instruction.class).getArguments();
         requireSupport(arguments.length == 1 || arguments.length == 2, "the loop has no body");
         String name = arguments.length == 2 ? Arguments.toKey(arguments[0]) : null;

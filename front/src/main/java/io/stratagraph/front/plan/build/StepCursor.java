@@ -33,6 +33,15 @@ final class StepCursor {
         return hasNext() ? steps.get(position).getOperator() : "";
     }
 
+    /** Like {@link #peekName}, for the next step other than {@code as()}. */
+    String peekNameAfterLabels() {
+        return steps.subList(position, steps.size()).stream()
+                .map(Instruction::getOperator)
+                .filter(name -> !name.equals("as"))
+                .findFirst()
+                .orElse("");
+    }
+
     /** Returns the end of the range that follows, if only steps with one result per input precede it. */
     long peekLimit() {
         for (int index = position; index < steps.size(); index++) {
