@@ -101,6 +101,7 @@ public final class GraphSonFormat implements WireFormat {
         boolean isTyped = mimeType.equals(MIME_TYPE);
         if (isTyped) {
             MapKeyCheck.checkForDriver(response, false);
+            DotNetValues.checkResults(response, false);
         } else {
             MapKeyCheck.checkForPlainJson(response);
         }

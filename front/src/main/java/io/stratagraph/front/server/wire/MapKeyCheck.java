@@ -18,12 +18,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
-import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.Tree;
-import org.apache.tinkerpop.gremlin.structure.Element;
-import org.apache.tinkerpop.gremlin.structure.Property;
-import org.apache.tinkerpop.gremlin.structure.VertexProperty;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +34,7 @@ final class MapKeyCheck {
     }
 
     static void checkForPlainJson(WireResponse response) {
-        new MapKeyCheck(GraphSonModules::toJsonName).checkValue(response.results());
+        new MapKeyCheck(GraphSonModules::toJsonName).checkResults(response);
     }
 
     /** Checks a response in GraphBinary or, without {@code isBinary}, in typed GraphSON. */
@@ -53,7 +48,7 @@ final class MapKeyCheck {
             case JAVA, UNKNOWN -> null;
         };
         if (keyConversion != null) {
-            new MapKeyCheck(keyConversion).checkValue(response.results());
+            new MapKeyCheck(keyConversion).checkResults(response);
         }
     }
 
@@ -112,6 +107,9 @@ final class MapKeyCheck {
 
     /** Both date types become a {@code DateTimeOffset}, which compares instants in units of 100 ns. */
     private static Object toDotNetKey(Object key, DriverProfile driver) {
+        if (key instanceof BigDecimal number) {
+            return DotNetValues.roundDecimal(number).stripTrailingZeros();
+        }
         if (!Dates.isDate(key)) {
             return key;
         }
@@ -125,32 +123,13 @@ final class MapKeyCheck {
         return isBinary ? number.doubleValue() : Double.parseDouble(number.toString());
     }
 
-    private void checkValue(@Nullable Object value) {
-        switch (value) {
-            case String _, Number _ -> {}
-            case Map<?, ?> map -> {
-                // A tree is written as a list of pairs.
-                if (map.size() > 1 && !(map instanceof Tree)) {
-                    checkKeys(map.keySet());
-                }
-                map.keySet().forEach(this::checkValue);
-                map.values().forEach(this::checkValue);
+    private void checkResults(WireResponse response) {
+        ResultParts.forEachPart(response.results(), part -> {
+            // A tree is written as a list of pairs.
+            if (part instanceof Map<?, ?> map && map.size() > 1 && !(map instanceof Tree)) {
+                checkKeys(map.keySet());
             }
-            case Map.Entry<?, ?> entry -> {
-                checkValue(entry.getKey());
-                checkValue(entry.getValue());
-            }
-            case BulkSet<?> items -> items.asBulk().keySet().forEach(this::checkValue);
-            case Iterable<?> items -> items.forEach(this::checkValue);
-            case Traverser<?> traverser -> checkValue(traverser.get());
-            case VertexProperty<?> property -> {
-                checkValue(property.value());
-                property.properties().forEachRemaining(this::checkValue);
-            }
-            case Element element -> element.properties().forEachRemaining(this::checkValue);
-            case Property<?> property -> checkValue(property.value());
-            case null, default -> {}
-        }
+        });
     }
 
     private void checkKeys(Set<?> keys) {

@@ -49,6 +49,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class DriverValuesTest {
     private static final String PYTHON = "NotAvailable Gremlin-Python.3.8.3 3.11.14 Linux.6.1 x86_64";
     private static final String JAVASCRIPT = "NotAvailable Gremlin-Javascript.3.8.2 v20.20.2 linux.6.1 x64";
+    private static final String DOTNET = "app gremlin-dotnet.3.8.1";
     private static final OffsetDateTime DATE_TIME = OffsetDateTime.parse("2024-01-31T10:30:00.123456+02:00");
     private static final Date DATE = Date.from(Instant.parse("2024-01-31T08:30:00.123Z"));
 
@@ -281,9 +282,46 @@ class DriverValuesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1.23456789012345678906E-10, 1.234567890123456789E-10", "1.5E-27, 1.5E-27", "1E-40, 1E-40"})
+    @CsvSource({
+        "1.23456789012345678906E-10, 1.234567890123456789E-10",
+        "1.5E-27, 1.5E-27",
+        "1E-40, 1E-40",
+        "16.66666666666666666666666666666667, 16.66666666666666666666666667"
+    })
     void roundsADecimalToTheScaleThatDotNetReads(BigDecimal stored, BigDecimal expected) throws IOException {
-        assertThat(transferResult(Format.GRAPH_BINARY, "app gremlin-dotnet.3.8.1", stored))
-                .isEqualTo(expected);
+        assertThat(transferResult(Format.GRAPH_BINARY, DOTNET, stored)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void refusesAResultForWhichDotNetClosesItsConnection(Format format) throws IOException {
+        Map<Object, Object> nullKey = new HashMap<>();
+        nullKey.put(null, 1);
+        for (Object value : List.of(
+                TinkerGraph.open(),
+                nullKey,
+                nullKey.entrySet().iterator().next(),
+                new BigDecimal("8E+28"),
+                OffsetDateTime.parse("2026-01-01T00:00+15:00"),
+                OffsetDateTime.parse("0001-01-01T00:00+01:00"),
+                Date.from(Instant.parse("+10000-01-01T00:00:00Z")))) {
+            assertThatThrownBy(
+                            () -> encodeResult(format.getFormat(), DOTNET, List.of(createVertex(value))), "%s", value)
+                    .hasMessageContaining("the .NET driver cannot read");
+        }
+        assertThat(transferResult(format, DOTNET, DATE_TIME)).isEqualTo(DATE_TIME);
+    }
+
+    @Test
+    void sendsATreeAndAProfileToDotNetAsCollections() throws IOException {
+        Tree<Object> tree = new Tree<>();
+        tree.put("a", new Tree<>());
+        DefaultTraversalMetrics profile = new DefaultTraversalMetrics(1, List.of(new MutableMetrics("0", "step")));
+
+        assertThat(transferResult(Format.GRAPH_BINARY, DOTNET, tree))
+                .isEqualTo(List.of(Map.of("key", "a", "value", List.of())));
+        assertThat(transferResult(Format.GRAPH_BINARY, DOTNET, profile)).isInstanceOf(Map.class);
+        assertThatThrownBy(() -> transferResult(Format.GRAPH_SON, DOTNET, tree))
+                .hasMessageContaining("use GraphBinary");
     }
 }
