@@ -60,7 +60,7 @@ final class BytecodeNormalizer {
     private Map<String, Object> options = Map.of();
 
     /** The arguments of steps before {@link ElementOperands#resolveElementIds}. */
-    private Map<Bytecode.Instruction, List<?>> unresolvedArguments = Map.of();
+    private @Nullable IdentityHashMap<Bytecode.Instruction, List<?>> unresolvedArguments;
 
     private boolean hasWithSource;
     private int stepCount;
@@ -107,7 +107,7 @@ final class BytecodeNormalizer {
     /** Returns the digest that release 0.2.0 computes for the normalized {@code statements}, or null if it normalizes them alike. */
     @Nullable
     String computePreviousDigest(List<Statement> statements) {
-        if (!hasSort && unresolvedArguments.isEmpty()) {
+        if (!hasSort && unresolvedArguments == null) {
             return null;
         }
         return QueryDigest.computeDigest(
@@ -115,13 +115,13 @@ final class BytecodeNormalizer {
                         .map(statement ->
                                 statement.withBytecode(TieBreakerInserter.copyWithPreviousRules(statement.bytecode())))
                         .toList(),
-                unresolvedArguments);
+                unresolvedArguments == null ? Map.of() : unresolvedArguments);
     }
 
     private void resolveElementIds(Bytecode.Instruction step) {
         List<?> formerArguments = ElementOperands.resolveElementIds(step);
         if (formerArguments != null) {
-            if (unresolvedArguments.isEmpty()) {
+            if (unresolvedArguments == null) {
                 unresolvedArguments = new IdentityHashMap<>();
             }
             unresolvedArguments.put(step, formerArguments);
