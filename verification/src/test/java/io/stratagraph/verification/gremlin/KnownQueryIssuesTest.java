@@ -61,6 +61,13 @@ class KnownQueryIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
+    void labelsANullAtAFilterAfterAnEarlierLabel() throws Exception {
+        assertThat(http.query("g.inject(1).as('a').constant(null).limit(5).as('b')"))
+                .hasToString("[null]");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
     void returnsDistinctPropertyIdsIfVertexIdAndKeyAreSwapped() throws Exception {
         http.query("g.addV().property(id, 'EUR').property('USD', 1).addV().property(id, 'USD').property('EUR', 2)");
 
