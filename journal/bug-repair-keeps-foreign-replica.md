@@ -13,6 +13,9 @@ then received writes can look the same.
 
 **Failed attempts.** Hashes of whole records made damaged majorities look foreign. Requiring that most records are missing did not fix the case on real processes: Raft had appended most of the cluster's entries to the foreign log.
 
+**A much larger foreign replica** was still kept, as another tester showed with 20 against 600,000 vertices: none of the majority's hashes was in the range of
+its sample, which counted as having them all. The largest replica is now scanned a second time for the others' sampled ids, if it would outvote them.
+
 **Cost.** The operator must tell which node is wrong, also if a damaged majority has a vertex that the intact replica lacks. A foreign replica that has all sampled ids of the others is not recognized.
 
 **Tests.** `ForeignReplicaTest`, `HashSampleTest`.

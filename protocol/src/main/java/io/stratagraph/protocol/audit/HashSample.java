@@ -1,6 +1,8 @@
 package io.stratagraph.protocol.audit;
 
+import java.util.HashSet;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 
 /** The smallest hashes of a set of records. Samples of two sets have the same records wherever their ranges overlap. */
@@ -9,9 +11,29 @@ final class HashSample {
 
     private final NavigableSet<Long> hashes = new TreeSet<>();
 
+    /** The hashes of other samples that are above this one's range, and that a second pass over this set has not found so far. */
+    private final Set<Long> absentHashes = new HashSet<>();
+
+    private final Set<Long> foundHashes = new HashSet<>();
+
     void addHash(long hash) {
         if (covers(hash) && hashes.add(hash) && hashes.size() > MAX_SIZE) {
             hashes.pollLast();
+        }
+    }
+
+    /**
+     * Prepares a second pass over this set, which must give all its hashes to {@link #markPresent}. Without one, a much smaller set has
+     * too few hashes in this sample's range. Returns whether {@code other} needs that pass.
+     */
+    boolean prepareLookup(HashSample other) {
+        return absentHashes.addAll(
+                other.hashes.stream().filter(hash -> !covers(hash)).toList());
+    }
+
+    void markPresent(long hash) {
+        if (absentHashes.remove(hash)) {
+            foundHashes.add(hash);
         }
     }
 
@@ -23,12 +45,14 @@ final class HashSample {
     /** Estimates whether this set lacks more than half of the records of {@code other}. */
     boolean lacksMostOf(HashSample other) {
         return countMissingHashes(other)
-                > other.hashes.stream().filter(hashes::contains).count();
+                > other.hashes.stream()
+                        .filter(hash -> hashes.contains(hash) || foundHashes.contains(hash))
+                        .count();
     }
 
     private long countMissingHashes(HashSample other) {
         return other.hashes.stream()
-                .filter(hash -> covers(hash) && !hashes.contains(hash))
+                .filter(hash -> covers(hash) ? !hashes.contains(hash) : absentHashes.contains(hash))
                 .count();
     }
 

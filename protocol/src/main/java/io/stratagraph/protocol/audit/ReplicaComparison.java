@@ -23,7 +23,6 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,8 +33,9 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicaComparison {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaComparison.class);
+    private static final Read VERTEX_SCAN = new GraphAuditMethods.ScanVertices(VertexQuery.WHOLE);
     private static final List<Read> SCANS = List.of(
-            new GraphAuditMethods.ScanVertices(VertexQuery.WHOLE),
+            VERTEX_SCAN,
             new GraphAuditMethods.ScanFingerprints(Direction.OUT),
             new GraphAuditMethods.ScanFingerprints(Direction.IN),
             new GraphAuditMethods.ScanClaims());
@@ -67,9 +67,7 @@ final class ReplicaComparison {
         if (haveSameContent(digests)) {
             return Optional.empty();
         }
-        ToLongFunction<Digest> countCopies =
-                digest -> digests.stream().filter(digest::hasSameContent).count();
-        Comparator<Digest> order = Comparator.comparingLong(Digest::recordCount).thenComparingLong(countCopies);
+        Comparator<Digest> order = createOrder(digests);
         Digest best = digests.stream().max(order).orElseThrow();
         List<Digest> candidates = digests.stream()
                 .filter(digest -> order.compare(digest, best) == 0)
@@ -79,7 +77,7 @@ final class ReplicaComparison {
                 .filter(Digest::hasRecordCount)
                 .anyMatch(digest -> {
                     HashSample sample = Objects.requireNonNull(samplesByNode.get(digest.node()));
-                    long extraCopyCount = countCopies.applyAsLong(digest) - countCopies.applyAsLong(best);
+                    long extraCopyCount = countCopies(digests, digest) - countCopies(digests, best);
                     return extraCopyCount > 0
                             ? bestSample.lacksAnyOf(sample)
                             : extraCopyCount == 0 && bestSample.lacksMostOf(sample);
@@ -90,6 +88,54 @@ final class ReplicaComparison {
                 intact,
                 digests.stream().filter(digest -> !intact.contains(digest)).toList(),
                 hasUnrelatedReplicas));
+    }
+
+    private static Comparator<Digest> createOrder(List<Digest> digests) {
+        return Comparator.comparingLong(Digest::recordCount).thenComparingLong(digest -> countCopies(digests, digest));
+    }
+
+    private static long countCopies(List<Digest> digests, Digest digest) {
+        return digests.stream().filter(digest::hasSameContent).count();
+    }
+
+    /** Scans the largest replica again for the sampled vertices of those that it would outvote. A vertex that it fails to read counts as absent. */
+    private CompletableFuture<Void> lookUpSampledVertices(
+            int partition, List<Digest> digests, Map<String, HashSample> samplesByNode) {
+        if (haveSameContent(digests)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        Digest best = digests.stream().max(createOrder(digests)).orElseThrow();
+        HashSample bestSample = Objects.requireNonNull(samplesByNode.get(best.node()));
+        boolean needsScan = false;
+        for (Digest digest : digests) {
+            if (digest.hasRecordCount() && countCopies(digests, digest) >= countCopies(digests, best)) {
+                needsScan |= bestSample.prepareLookup(Objects.requireNonNull(samplesByNode.get(digest.node())));
+            }
+        }
+        if (!needsScan) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return snapshot.scanReplica(partition, best.node(), List.of(VERTEX_SCAN), (_, page) -> {
+                    page.vertices().forEach(vertex -> bestSample.markPresent(hashId(vertex)));
+                    return CompletableFuture.completedFuture(null);
+                })
+                .exceptionally(error -> {
+                    logFailure(partition, best.node(), error);
+                    skippedNodes.add(best.node());
+                    return null;
+                });
+    }
+
+    private static void logFailure(int partition, String node, Throwable error) {
+        LOG.warn(
+                "Cannot compare the replica of partition={} on node={}: {}",
+                partition,
+                node,
+                Futures.unwrap(error).getMessage());
+    }
+
+    private static long hashId(VertexRecord vertex) {
+        return hashBytes(ElementId.CODEC.toBytes(vertex.id()));
     }
 
     private static boolean haveSameContent(List<Digest> digests) {
@@ -121,12 +167,13 @@ final class ReplicaComparison {
                         .map(node -> digestReplica(
                                 partition.id(), node, samplesByNode.computeIfAbsent(node, _ -> new HashSample())))
                         .toList())
-                .thenAccept(results -> {
+                .thenCompose(results -> {
                     List<Digest> digests =
                             results.stream().flatMap(Optional::stream).toList();
                     digestsByPartition.put(partition.id(), digests);
-                    findMismatch(partition.id(), digests, samplesByNode)
-                            .ifPresent(mismatch -> mismatchesByPartition.put(partition.id(), mismatch));
+                    return lookUpSampledVertices(partition.id(), digests, samplesByNode)
+                            .thenRun(() -> findMismatch(partition.id(), digests, samplesByNode)
+                                    .ifPresent(mismatch -> mismatchesByPartition.put(partition.id(), mismatch)));
                 });
     }
 
@@ -139,16 +186,12 @@ final class ReplicaComparison {
         return snapshot.scanReplica(partition, node, SCANS, (_, page) -> {
                     addHashes(page, hashes);
                     // Damage can change the content of a vertex, but it adds no id.
-                    page.vertices().forEach(vertex -> sample.addHash(hashBytes(ElementId.CODEC.toBytes(vertex.id()))));
+                    page.vertices().forEach(vertex -> sample.addHash(hashId(vertex)));
                     return CompletableFuture.completedFuture(null);
                 })
                 .thenApply(_ -> Optional.of(new Digest(node, hashes.getCount(), hashes.getSum())))
                 .exceptionally(error -> {
-                    LOG.warn(
-                            "Cannot compare the replica of partition={} on node={}: {}",
-                            partition,
-                            node,
-                            Futures.unwrap(error).getMessage());
+                    logFailure(partition, node, error);
                     if (AuditSnapshot.isRemoteFailure(error)) {
                         return Optional.of(Digest.ofUndecodable(node));
                     }

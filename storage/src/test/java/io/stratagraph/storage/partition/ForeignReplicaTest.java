@@ -16,6 +16,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Gives storage1 the vertices that another cluster has in partition 0, and audits the result. */
@@ -46,6 +47,21 @@ class ForeignReplicaTest {
         installForeignReplica(VERTEX_COUNT, VERTEX_COUNT / 3);
 
         assertThat(compareReplicas().nodesToRefill()).containsExactly("storage1");
+    }
+
+    /** The one vertex of the majority is outside the range of the larger replica's sample. */
+    @ParameterizedTest
+    @CsvSource({"1, true", "0, false"})
+    void looksUpTheVerticesOfTheMajorityInAMuchLargerReplica(int firstId, boolean isUnrelated) {
+        client.commit(LongStream.range(1, VERTEX_COUNT)
+                .mapToObj(id -> new Mutation.DropVertex(ElementId.of(id)))
+                .toArray(Mutation[]::new));
+        cluster.runForMillis(5_000);
+        installForeignReplica(firstId, 20_000);
+
+        ReplicaReport report = compareReplicas();
+        assertThat(report.mismatches()).hasSize(1);
+        assertThat(report.hasUnrelatedReplicas()).isEqualTo(isUnrelated);
     }
 
     private static StorageClient addVertices(StorageCluster target, long firstId, int vertexCount) {
