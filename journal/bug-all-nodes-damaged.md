@@ -15,3 +15,16 @@ that only one has may be a lost deletion. The missing intent record now names th
 meanwhile, the copy has its damage; the closing comparison reports that, and the command can be repeated.
 
 **Tests.** `ReplicaComparisonTest`, with a node that stops during its refill. `IntentLogTest` and `MapListenerFailureTest` for the message.
+
+## A refill from a damaged leader
+
+Found by an independent model that tested the upgrade.
+
+**Symptom.** An emptied node received a damaged leader's replica and exited at every start. Its message said to empty it again, and `graph verify`
+printed no remedy while a node was down.
+
+**Fix.** Both now lead to the remedy that works: emptying the two nodes at once, and `cluster recover`. The node still exits.
+
+**Rejected.** Treating the missing records as trimmed. The node would serve the damaged replica, which would then be the majority.
+
+**Test.** `ReplicaReportFormatTest`.

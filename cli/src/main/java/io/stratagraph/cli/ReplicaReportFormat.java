@@ -3,6 +3,9 @@ package io.stratagraph.cli;
 import io.stratagraph.protocol.audit.ReplicaReport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +42,23 @@ final class ReplicaReportFormat {
         } else if (!report.mismatches().isEmpty() && report.skippedNodes().isEmpty()) {
             lines.add(formatRemedy(report.nodesToRefill()));
             lines.add("Then run `index repair`, since an index may have been built from a damaged replica.");
+        } else if (report.skippedNodes().size() == 1) {
+            findRemedyForFailedRefill(report).ifPresent(lines::add);
         }
         return lines;
+    }
+
+    /** A node exits if it receives a replica that lacks intent records, so it never becomes ready while a damaged node leads. */
+    private static Optional<String> findRemedyForFailedRefill(ReplicaReport report) {
+        SortedSet<String> nodes = new TreeSet<>(report.skippedNodes());
+        report.mismatches().forEach(mismatch -> mismatch.damaged().forEach(digest -> nodes.add(digest.node())));
+        boolean keepsIntactReplicas = report.mismatches().stream()
+                .allMatch(mismatch -> mismatch.intact().stream().anyMatch(digest -> !nodes.contains(digest.node())));
+        return nodes.size() > 1 && keepsIntactReplicas
+                ? Optional.of(
+                        "If node=%s exits although it started with an empty data directory, it receives a damaged replica. In that case, check that every partition has a replica outside nodes=%s. %s"
+                                .formatted(report.skippedNodes().getFirst(), nodes, formatRemedy(List.copyOf(nodes))))
+                : Optional.empty();
     }
 
     private static String formatDigests(List<ReplicaReport.Digest> digests) {
