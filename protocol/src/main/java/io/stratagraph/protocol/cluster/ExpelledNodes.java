@@ -87,16 +87,19 @@ final class ExpelledNodes {
     }
 
     boolean contains(String name) {
-        return list.names().contains(name)
-                && list.clusterId().equals(runtime.getRpc().getMembership().getClusterId())
-                && !(isDisputeUnanimous && disputedNames.contains(name));
+        return list.names().contains(name) && isOwnCluster() && !(isDisputeUnanimous && disputedNames.contains(name));
+    }
+
+    /** Until this holds, a call to the listed voters could make the node join their cluster, and not that of {@code --metadata}. */
+    private boolean isOwnCluster() {
+        return list.clusterId().equals(runtime.getRpc().getMembership().getClusterId());
     }
 
     /** Tells those of {@code targets} that are expelled to exit, unless their decommission may have been undone. */
     void notifyExpelled(List<Target> targets) {
         if (view.getConfig().node().role() == NodeRole.STORAGE) {
             targets.forEach(this::notifyIfExpelled);
-        } else if (!isComparing && !list.names().isEmpty()) {
+        } else if (!isComparing && !list.names().isEmpty() && isOwnCluster()) {
             isComparing = true;
             NameList compared = list;
             // Old disks have a leader only once all of their voters run, so the maps are fetched afterwards.
@@ -132,8 +135,8 @@ final class ExpelledNodes {
                         maps.stream().noneMatch(map -> map.listExpelledNames().contains(name)))
                 .toList();
         isDisputeUnanimous = maps.size() == responses.size();
-        if (isDisputeUnanimous && hasDispute()) {
-            // A node gives no hints to a view whose map has a higher version than its own.
+        if (!view.getMap().isPlaced() || (isDisputeUnanimous && hasDispute())) {
+            // The configured voters may be gone, and give no hints to a view whose map has a higher version.
             maps.forEach(map -> view.addReplicaHints(listVoters(map)));
         }
         targets.stream()

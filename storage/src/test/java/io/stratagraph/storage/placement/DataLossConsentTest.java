@@ -416,6 +416,42 @@ class DataLossConsentTest {
     }
 
     @Test
+    void restartedFrontServerUsesTheStoredVotersIfTheLastConfiguredOneFallsSilent() {
+        startCluster(5);
+        SimulatedNode front = cluster.simulation.addNode("front2");
+        cluster.startFront(front);
+        cluster.decommission("storage1", "storage2");
+        cluster.waitUntilSettled();
+        front.crash();
+        cluster.simulation
+                .getNetwork()
+                .addInterceptor(message -> message.getSource().getName().equals("storage3")
+                        && message.getTarget().equals(front));
+
+        ClusterView view = cluster.startFront(front);
+        cluster.simulation.runFor(Duration.ofSeconds(15));
+
+        assertThat(view.isReady()).isTrue();
+    }
+
+    /** Its directory may have been reused for another cluster that has not started yet. */
+    @Test
+    void frontServerJoinsNoClusterOfItsDirectoryWhileNoConfiguredVoterRuns() {
+        startCluster(5);
+        SimulatedNode front = cluster.simulation.addNode("front2");
+        cluster.startFront(front);
+        cluster.decommission("storage1", "storage2");
+        cluster.waitUntilSettled();
+        front.crash();
+        crashNodes("storage3");
+
+        ClusterView view = cluster.startFront(front);
+        cluster.simulation.runFor(Duration.ofSeconds(15));
+
+        assertThat(view.isReady()).isFalse();
+    }
+
+    @Test
     void decommissionsOfAnotherClusterDoNotConcernAFrontServer() {
         startCluster(3);
         SimulatedNode front = cluster.simulation.addNode("front2");

@@ -70,6 +70,12 @@ final class MembershipFaults {
                 .allMatch(node -> node.equals(victim) || leavingNodes.contains(node));
     }
 
+    /** A process keeps the list with which it started, and needs one of its nodes until it has a cluster map. */
+    private boolean hasStartingPeer(ClusterNode victim) {
+        return cluster.getNodes().stream()
+                .anyMatch(node -> !node.equals(victim) && node.getMachine().isRunning() && !node.isReady());
+    }
+
     private ClusterNode findRemainingStorageNode(ClusterNode victim) {
         return cluster.getNodes(NodeRole.STORAGE).stream()
                 .filter(node -> !node.equals(victim) && !leavingNodes.contains(node))
@@ -81,10 +87,14 @@ final class MembershipFaults {
     private @Nullable Runnable replaceNode(ClusterNode victim, Runnable failure) {
         boolean isMember = cluster.getReadyFronts().stream()
                 .anyMatch(front -> front.view().getMap().findNode(victim.toString()) != null);
-        if (!isMember || !budget.canLose(victim) || addNode(victim) == null) {
+        boolean isLastVoter = cluster.isConfiguredVoter(victim) && isLastConfiguredVoter(victim);
+        if (!isMember
+                || (isLastVoter && hasStartingPeer(victim))
+                || !budget.canLose(victim)
+                || addNode(victim) == null) {
             return null;
         }
-        if (cluster.isConfiguredVoter(victim) && isLastConfiguredVoter(victim)) {
+        if (isLastVoter) {
             cluster.replaceConfiguredVoter(victim, findRemainingStorageNode(victim));
         }
         budget.reserve(victim);
