@@ -49,11 +49,12 @@ class ForeignReplicaTest {
         assertThat(compareReplicas().nodesToRefill()).containsExactly("storage1");
     }
 
-    /** The one vertex of the majority is outside the range of the larger replica's sample. */
+    /** Vertex 89 is in partition 0, and its hash is outside the range of the larger replica's sample. */
     @ParameterizedTest
-    @CsvSource({"1, true", "0, false"})
+    @CsvSource({"100, true", "89, false"})
     void looksUpTheVerticesOfTheMajorityInAMuchLargerReplica(int firstId, boolean isUnrelated) {
-        client.commit(LongStream.range(1, VERTEX_COUNT)
+        client.commit(LongStream.range(0, VERTEX_COUNT)
+                .filter(id -> id != 89)
                 .mapToObj(id -> new Mutation.DropVertex(ElementId.of(id)))
                 .toArray(Mutation[]::new));
         cluster.runForMillis(5_000);
