@@ -22,9 +22,12 @@ that finds no lease of its own from the last 5 s runs nothing and returns a new 
 clocks nor a metadata leader, which `cluster recover` lacks. The command sends all that it has collected, since a load balancer may alternate between servers. After an unknown
 outcome it waits until they have ended, and only then retries or exits.
 
+Another tester found that leases collected one attempt at a time all expired within one rotation of a round-robin balancer, with 12 front servers and a round trip
+of 250 ms. After a second refusal, the command now asks for 16 to 100 leases at once, with requests for the cluster id, which are harmless on 0.2.0.
+
 **Cost.** Three more round trips per request, and up to 5 s after a lost connection. The request of a command that is killed can still start within 5 s.
 
-**Test.** `DelayedCommandTest`, `AdminClientTest.collectsLeasesBehindARoundRobinLoadBalancer`,
+**Test.** `DelayedCommandTest`, `AdminClientTest.collectsLeasesBehindARoundRobinLoadBalancer` and `collectsLeasesOfManyServersBeforeTheyExpire`,
 `ExpiryTest.runsNoCommandWhoseClientDisconnectedWhileTheFrontServerWasPaused`, `VertexCommandTest`,
 `OperatorCommandFaultTest`, `ReplicaComparisonTest.cancelledRepairChangesNothing` and
 `AdminClientTest.completesNoFinalizationRequestUntilTheServerAsksForItsBody`.

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -61,6 +62,12 @@ public final class AdminClient {
 
     /** A load balancer may give each attempt to another front server, which accepts only its own leases. */
     private static final int MAX_LEASE_COUNT = 100;
+
+    private static final int MAX_ATTEMPT_COUNT = 100;
+    private static final int MIN_LEASE_BATCH_SIZE = 16;
+
+    /** A paused front server must not outlast the leases of the others. */
+    private static final Duration LEASE_BATCH_TIMEOUT = AdminProtocol.LEASE_DURATION.dividedBy(2);
 
     /** A proxy may drop a header without a value. */
     private static final String NO_LEASE = "none";
@@ -223,7 +230,7 @@ public final class AdminClient {
                 // Without a body, the request would be complete before the server has asked for one.
                 .POST(HttpRequest.BodyPublishers.ofByteArray(
                         isDestructive && body.length == 0 ? Json.toBytes(Map.of()) : body));
-        if (isDestructive) {
+        if (isDestructive || !leases.isEmpty()) {
             request.header(AdminProtocol.LEASES_HEADER, leases.isEmpty() ? NO_LEASE : String.join(",", leases));
         }
         if (timeout != null) {
@@ -269,18 +276,19 @@ public final class AdminClient {
 
     private byte[] postRequest(String path, String contentType, byte[] body, @Nullable Duration timeout) {
         List<String> leases = new ArrayList<>();
-        while (leases.size() < MAX_LEASE_COUNT) {
+        for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
             long leaseEndNanos = System.nanoTime() + AdminProtocol.LEASE_DURATION.toNanos();
             try {
                 HttpResponse<byte[]> response = fetchResponse(createRequest(path, contentType, body, timeout, leases));
                 if (response.statusCode() == 200) {
                     return response.body();
                 }
-                String text = new String(response.body(), StandardCharsets.UTF_8);
-                if (response.statusCode() != LEASE_REQUIRED_STATUS || !text.matches("\\p{XDigit}{1,64}")) {
-                    throw createError(response);
+                String lease = findLease(response).orElseThrow(() -> createError(response));
+                if (!leases.isEmpty()) {
+                    leases.addAll(fetchLeases(Math.clamp(2L * leases.size(), MIN_LEASE_BATCH_SIZE, MAX_LEASE_COUNT)));
                 }
-                leases.add(text);
+                leases.add(lease);
+                leases.subList(0, Math.max(0, leases.size() - MAX_LEASE_COUNT)).clear();
             } catch (StratagraphException e) {
                 if (e.getCode() == ErrorCode.UNKNOWN_OUTCOME && !leases.isEmpty()) {
                     waitForLeaseEnd(leaseEndNanos);
@@ -289,7 +297,29 @@ public final class AdminClient {
             }
         }
         throw StratagraphException.retryable("endpoint=%s received none of attemptCount=%d within leaseSeconds=%d"
-                .formatted(endpoint, MAX_LEASE_COUNT, AdminProtocol.LEASE_DURATION.toSeconds()));
+                .formatted(endpoint, MAX_ATTEMPT_COUNT, AdminProtocol.LEASE_DURATION.toSeconds()));
+    }
+
+    private static Optional<String> findLease(HttpResponse<byte[]> response) {
+        return Optional.of(new String(response.body(), StandardCharsets.UTF_8))
+                .filter(text -> response.statusCode() == LEASE_REQUIRED_STATUS && text.matches("\\p{XDigit}{1,64}"));
+    }
+
+    /**
+     * Sends {@code requestCount} requests at once, since leases that are collected in turn can all expire within one rotation of a load
+     * balancer. They ask for the cluster id, because release 0.2.0 runs a request without a lease.
+     */
+    private List<String> fetchLeases(int requestCount) {
+        HttpRequest request = createRequest(
+                CLUSTER_ID_PATH, "application/octet-stream", new byte[0], LEASE_BATCH_TIMEOUT, List.of(NO_LEASE));
+        List<CompletableFuture<Optional<String>>> leases = Stream.generate(() -> http.sendAsync(
+                                request, HttpResponse.BodyHandlers.ofByteArray())
+                        .thenApply(AdminClient::findLease)
+                        .exceptionally(_ -> Optional.empty())
+                        .completeOnTimeout(Optional.empty(), LEASE_BATCH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))
+                .limit(requestCount)
+                .toList();
+        return leases.stream().flatMap(lease -> lease.join().stream()).toList();
     }
 
     /** Afterwards no server accepts the request, so it cannot undo what the caller does next. */

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -109,6 +110,33 @@ class AdminClientTest {
 
         assertThat(client.call(AdminProtocol.FINALIZE_UPGRADE).featureVersion()).isEqualTo(3);
         assertThat(serverLeases).isEmpty();
+    }
+
+    /** Each attempt of the command takes one unit of time, and a lease lasts less than one rotation of attempts. */
+    @Test
+    void collectsLeasesOfManyServersBeforeTheyExpire() {
+        int serverCount = 40;
+        AtomicInteger requestCount = new AtomicInteger();
+        AtomicInteger attemptCount = new AtomicInteger();
+        server.createContext("/admin/", exchange -> {
+            try (exchange) {
+                boolean isAttempt = exchange.getRequestURI().getPath().endsWith(AdminProtocol.FINALIZE_UPGRADE.name());
+                int now = isAttempt ? attemptCount.incrementAndGet() : attemptCount.get();
+                int serverIndex = requestCount.getAndIncrement() % serverCount;
+                String leases = exchange.getRequestHeaders()
+                        .getOrDefault(AdminProtocol.LEASES_HEADER, List.of())
+                        .toString();
+                boolean isAccepted = leases.contains("%02x%04x".formatted(serverIndex, now - 1));
+                exchange.sendResponseHeaders(isAccepted ? 200 : 428, 0);
+                exchange.getResponseBody()
+                        .write(
+                                isAccepted
+                                        ? Json.toBytes(new AdminProtocol.UpgradeResult(3))
+                                        : "%02x%04x".formatted(serverIndex, now).getBytes(UTF_8));
+            }
+        });
+
+        assertThat(client.call(AdminProtocol.FINALIZE_UPGRADE).featureVersion()).isEqualTo(3);
     }
 
     @Test
