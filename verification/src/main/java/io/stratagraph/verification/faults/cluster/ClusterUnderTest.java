@@ -2,7 +2,6 @@ package io.stratagraph.verification.faults.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.cli.cluster.LocalCluster;
 import io.stratagraph.cli.options.CredentialOptions;
 import io.stratagraph.protocol.admin.Json;
@@ -129,11 +128,7 @@ public final class ClusterUnderTest implements Deployment, AutoCloseable {
     /** Starts the nodes, which must all be down, with this build, and returns when they serve. */
     public void upgradeNodes() throws IOException, InterruptedException {
         oldLauncher = null;
-        Commands.runStratagraph(
-                        "cluster",
-                        "start",
-                        "--directory=" + launcher.getDirectory(),
-                        "--node-option=" + ClusterLayout.NO_WARM_UP_OPTION)
+        Commands.runStratagraph("cluster", "start", "--directory=" + launcher.getDirectory())
                 .requireSuccess();
     }
 
