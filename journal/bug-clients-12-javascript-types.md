@@ -12,3 +12,6 @@ its socket listener. It read the byte -5 as 251.
 **Cost.** None.
 
 **Test.** `DriverValuesTest.sendsJavaScriptOnlyGraphBinaryTypesThatItReads`.
+
+A later independent model found that a date beyond the year 275760 ended the process too. Over GraphBinary it now fails as `INVALID_REQUEST:`, which
+`DriverValuesTest.sendsJavaScriptNoDateBeyondItsRange` tests.

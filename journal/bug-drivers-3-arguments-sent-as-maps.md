@@ -16,5 +16,9 @@ every empty map there broke seven correct programs, as a third model showed. `Ja
 only where it is injected, compared or stored, directly or through its key. A `Set` of a row that is only unfolded is not recognized, since rows with empty maps
 are unfolded the same way.
 
-**Test.** `TransactionSessionTest.refusesTheMapsThatJavaScriptSendsForASetOrALong`, and `DriverArgumentCheckTest`.
+**Merges were left out,** as a fourth model found. The driver also sends a `Map` inside a plain object as an empty map, so `mergeV(select('match'))` updated every vertex, and
+`inject(rows).unfold().mergeV()` stored an empty map for a `Set`. `LiteralFlow` follows the rows through labels and `select()` to merges and `property()`. An empty map for `onCreate` or
+`onMatch` stays allowed, since correct programs send one.
+
+**Test.** `JavaScriptSetCheckTest`, `TransactionSessionTest.refusesTheMapsThatJavaScriptSendsForASetOrALong`, and `DriverArgumentCheckTest`.
 `KnownDriverIssuesTest.refusesASetOfJavaScriptThatIsUnfoldedFromARow` is expected to fail.

@@ -19,8 +19,8 @@ import org.apache.tinkerpop.gremlin.structure.T;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses an empty map where a JavaScript program has probably passed a {@code Set}, which some drivers send as one: where it
- * is injected, compared or stored, directly or through the key under which a row or a side effect holds it.
+ * Refuses an empty map where a JavaScript program has probably passed a {@code Set}, or a {@code Map} in a plain object, which some drivers send as one:
+ * where it is injected, compared, stored or matches a merge, directly or through the key under which a row or a side effect holds it.
  */
 final class JavaScriptSetCheck {
     /** The steps whose arguments are ids or property values. */
@@ -35,6 +35,7 @@ final class JavaScriptSetCheck {
     private final Map<?, ?> suspectedMap;
     private final Set<@Nullable Object> keysOfSuspectedMaps = new HashSet<>();
     private final Set<@Nullable Object> keysOfUsedValues = new HashSet<>();
+    private boolean hasSuspectedMap;
 
     private JavaScriptSetCheck(Map<?, ?> suspectedMap) {
         this.suspectedMap = suspectedMap;
@@ -88,9 +89,20 @@ final class JavaScriptSetCheck {
             }
             checkValue(traversal, false);
         }
+        if (hasSuspectedMap) {
+            traversals.forEach(this::checkFlow);
+        }
         if (!Collections.disjoint(keysOfSuspectedMaps, keysOfUsedValues)) {
             throw createRefusal();
         }
+    }
+
+    private void checkFlow(Bytecode traversal) {
+        LiteralFlow flow = new LiteralFlow(traversal);
+        if (flow.mergeCriteria.stream().anyMatch(suspectedMap::equals)) {
+            throw createRefusal();
+        }
+        checkValue(flow.propertyValues, true);
     }
 
     /** {@code isPropertyValue} tells whether {@code value} is stored or compared. */
@@ -102,6 +114,7 @@ final class JavaScriptSetCheck {
             case P<?> predicate -> checkValue(predicate.getValue(), true);
             case Collection<?> items -> items.forEach(item -> checkValue(item, isPropertyValue));
             case Map<?, ?> map -> {
+                hasSuspectedMap |= map.equals(suspectedMap);
                 if (isPropertyValue && map.equals(suspectedMap)) {
                     throw createRefusal();
                 }
@@ -161,6 +174,6 @@ final class JavaScriptSetCheck {
 
     private static StratagraphException createRefusal() {
         return StratagraphException.invalidRequest(
-                "the JavaScript driver sends a Set as an empty map; pass an array, or write an empty map as [:] in a script");
+                "the JavaScript driver sends a Set as an empty map, and so a Map inside a plain object; pass an array or only Maps, or write an empty map as [:] in a script");
     }
 }

@@ -6,6 +6,7 @@ import java.net.InetAddress;
 import java.time.OffsetDateTime;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalAmount;
+import java.util.Date;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Replaces the GraphBinary types that the JavaScript driver lacks. It throws for one where no application can catch it. */
 final class JavaScriptValues {
+    /** A JavaScript {@code Date} is at most 100,000,000 days from 1970. The driver also adds the offset, of under a day. */
+    private static final long MAX_EPOCH_SECONDS = TimeUnit.DAYS.toSeconds(99_999_999);
+
     private JavaScriptValues() {}
 
     /** Converts {@code value} itself, and none of its parts. */
@@ -26,6 +30,9 @@ final class JavaScriptValues {
             // The driver reads a byte as unsigned.
             case Byte number -> number.shortValue();
             case BigDecimal _, Character _, TemporalAmount _ -> String.valueOf(value);
+            case OffsetDateTime date
+            when Math.abs(date.toEpochSecond()) >= MAX_EPOCH_SECONDS -> throw createDateError();
+            case Date date when Math.abs(date.getTime() / 1_000) >= MAX_EPOCH_SECONDS -> throw createDateError();
             // The driver reads the years 0 to 99 of an OffsetDateTime as 1900 to 1999.
             case OffsetDateTime date when date.getYear() >= 0 && date.getYear() < 100 -> WireDates.toDate(date);
             case TemporalAccessor time when !(time instanceof OffsetDateTime) -> time.toString();
@@ -60,6 +67,11 @@ final class JavaScriptValues {
                         List.copyOf(step.getNested()));
             case null, default -> value;
         };
+    }
+
+    private static StratagraphException createDateError() {
+        return StratagraphException.invalidRequest(
+                "the JavaScript driver cannot read a date outside the years -271821 to 275760; return it with asString()");
     }
 
     private static Map<String, ?> createBranch(@Nullable Object key, Tree<?> subtree) {

@@ -269,6 +269,13 @@ class DriverValuesTest {
         assertThat(vertex.<List<Object>>value("key")).containsExactlyInAnyOrder(Map.of("a", 1), Map.of("a", 2));
     }
 
+    @ParameterizedTest
+    @CsvSource({"+300000-01-01T00:00:00Z", "-300000-01-01T00:00:00Z"})
+    void sendsJavaScriptNoDateBeyondItsRange(OffsetDateTime date) {
+        assertThatThrownBy(() -> transferResult(Format.GRAPH_BINARY, JAVASCRIPT, date))
+                .hasMessageContaining("cannot read a date");
+    }
+
     @Test
     void sendsPythonNoDateThatItWouldRoundPastItsLastYear() throws IOException {
         assertThat(transferResult(Format.GRAPH_BINARY, PYTHON, OffsetDateTime.parse("9999-12-31T23:59:59.9999999Z")))

@@ -1,0 +1,136 @@
+package io.stratagraph.front.server.wire;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import org.apache.tinkerpop.gremlin.process.traversal.Merge;
+import org.apache.tinkerpop.gremlin.structure.Column;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the literals of a traversal, such as injected rows, through labels and {@code select()} to the steps that write. It
+ * takes every filter to pass, and loses track of a value at any other step.
+ */
+final class LiteralFlow {
+    /** Bounds the work for a request with very many rows and steps, of which the later ones are then not followed. */
+    private static final long MAX_VISIT_COUNT = 10_000_000;
+
+    private static final Set<String> PASSING_STEPS = Set.of(
+            "as",
+            "barrier",
+            "by",
+            "dedup",
+            "filter",
+            "identity",
+            "limit",
+            "not",
+            "order",
+            "range",
+            "sideEffect",
+            "skip",
+            "where");
+
+    /** The steps whose children start with their input. */
+    private static final Set<String> PARENT_STEPS =
+            Set.of("choose", "coalesce", "flatMap", "local", "map", "optional", "sideEffect", "union");
+
+    /** The maps by which a merge matches. */
+    final Set<@Nullable Object> mergeCriteria = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    /** The values that are compared with a property, or stored as one. */
+    final Set<@Nullable Object> propertyValues = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    private final Map<@Nullable Object, List<@Nullable Object>> valuesByLabel = new HashMap<>();
+    private long visitCount;
+
+    LiteralFlow(Bytecode traversal) {
+        for (Bytecode.Instruction source : traversal.getSourceInstructions()) {
+            Object[] arguments = source.getArguments();
+            if (source.getOperator().equals("withSideEffect") && arguments.length > 1) {
+                valuesByLabel.put(arguments[0], Arrays.asList(arguments).subList(1, 2));
+            }
+        }
+        followTraversal(traversal, List.of());
+    }
+
+    private List<@Nullable Object> followTraversal(Bytecode traversal, List<@Nullable Object> input) {
+        List<@Nullable Object> values = input;
+        String previousOperator = "";
+        for (Bytecode.Instruction step : traversal.getStepInstructions()) {
+            if (visitCount > MAX_VISIT_COUNT) {
+                return List.of();
+            }
+            List<@Nullable Object> arguments = Arrays.asList(step.getArguments());
+            // by() projects the result of select(), and only modulates the other steps.
+            String operator = step.getOperator().equals("by") && previousOperator.equals("select")
+                    ? "select"
+                    : step.getOperator();
+            values = followStep(operator, arguments, values);
+            visitCount += values.size();
+            previousOperator = step.getOperator();
+        }
+        return values;
+    }
+
+    private List<@Nullable Object> followStep(
+            String operator, List<@Nullable Object> arguments, List<@Nullable Object> input) {
+        List<@Nullable Object> childResults = new ArrayList<>();
+        boolean isMerge = operator.equals("mergeV") || operator.equals("mergeE");
+        for (Object argument : arguments) {
+            if (argument instanceof Bytecode child) {
+                childResults.addAll(
+                        followTraversal(child, isMerge || PARENT_STEPS.contains(operator) ? input : List.of()));
+            }
+        }
+        if (isMerge) {
+            List<@Nullable Object> criteria = arguments.isEmpty() ? input : childResults;
+            mergeCriteria.addAll(criteria);
+            propertyValues.addAll(selectValues(Column.values, criteria));
+        } else if (operator.equals("option") && !arguments.isEmpty() && arguments.getFirst() instanceof Merge) {
+            propertyValues.addAll(selectValues(Column.values, childResults));
+        } else if (operator.equals("property")) {
+            propertyValues.addAll(childResults);
+        } else if (operator.equals("as")) {
+            arguments.forEach(label -> valuesByLabel.put(label, input));
+        }
+        return switch (operator) {
+            case "inject", "constant" -> arguments;
+            case "unfold" -> unfoldValues(input);
+            case "select" -> arguments.size() == 1 ? selectValues(arguments.getFirst(), input) : List.of();
+            default -> PASSING_STEPS.contains(operator) ? input : List.of();
+        };
+    }
+
+    private static List<@Nullable Object> unfoldValues(List<@Nullable Object> input) {
+        List<@Nullable Object> items = new ArrayList<>();
+        for (Object value : input) {
+            switch (value) {
+                case Collection<?> collection -> items.addAll(collection);
+                case Map<?, ?> map -> items.addAll(map.entrySet());
+                case null, default -> items.add(value);
+            }
+        }
+        return items;
+    }
+
+    private List<@Nullable Object> selectValues(@Nullable Object key, List<@Nullable Object> input) {
+        List<@Nullable Object> selected = new ArrayList<>();
+        for (Object value : input) {
+            if (key == Column.values && value instanceof Map.Entry<?, ?> entry) {
+                selected.add(entry.getValue());
+            } else if (key == Column.values && value instanceof Map<?, ?> map) {
+                selected.addAll(map.values());
+            } else if (key instanceof String && value instanceof Map<?, ?> map && map.containsKey(key)) {
+                selected.add(map.get(key));
+            }
+        }
+        return selected.isEmpty() ? valuesByLabel.getOrDefault(key, List.of()) : selected;
+    }
+}

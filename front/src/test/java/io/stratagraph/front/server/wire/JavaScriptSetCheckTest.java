@@ -1,0 +1,56 @@
+package io.stratagraph.front.server.wire;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class JavaScriptSetCheckTest {
+    /** Each empty map is what the driver sends for a {@code Set}, or for a {@code Map} in a plain object. */
+    private static final Map<String, ?> BINDINGS = Map.of(
+            "lost", Map.of(),
+            "rows",
+                    List.of(Map.of(
+                            "lost", Map.of(), "whole", Map.of("name", "a"), "partial", Map.of("tags", Map.of()))),
+            "wholeRows", List.of(Map.of("name", "a")));
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "g.inject(rows).unfold().mergeV(select('lost')).option(onMatch, [flagged: true])",
+                "g.inject(rows).unfold().mergeE(select('lost'))",
+                "g.inject(rows).unfold().mergeV(select('partial'))",
+                "g.inject(rows).unfold().select('lost').mergeV()",
+                "g.inject(rows).unfold().select('lost').as('m').constant(1).mergeV(select('m'))",
+                "g.inject(rows).unfold().mergeV()",
+                "g.inject(rows).unfold().limit(5).as('r').mergeE(select('r'))",
+                "g.withSideEffect('batch', rows).inject(1).select('batch').unfold().mergeV()",
+                "g.inject(rows).unfold().sideEffect(mergeV())",
+                "g.inject(rows).unfold().as('r').mergeV(select('whole')).option(onCreate, select('r').select('partial'))",
+                "g.inject(rows).unfold().as('r').addV().as('v').sideEffect(select('r').unfold().as('kv').select('v').property(select('kv').by(keys), select('kv').by(values)))",
+                "g.addV().property('tags', constant(lost))"
+            })
+    void refusesAnEmptyMapThatReachesAMergeOrAProperty(String script) {
+        assertThatThrownBy(() -> JavaScriptSetCheck.checkScript(script, BINDINGS))
+                .hasMessageContaining("as an empty map");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "g.inject(rows).unfold().mergeV(select('whole'))",
+                "g.inject(rows).unfold().select('whole').mergeV()",
+                "g.inject(rows).unfold().as('r').mergeV(select('whole')).option(onMatch, select('r').select('lost'))",
+                "g.inject(rows).unfold().project('name').by(select('whole').select('name')).mergeV()",
+                "g.inject(rows).unfold().as('r').addV().as('v').sideEffect(select('r').select('whole').unfold().as('kv').select('v').property(select('kv').by(keys), select('kv').by(values)))",
+                "g.inject(rows).unfold().as('r').addV().property('key', select('r').unfold().limit(1).select(keys))",
+                "g.inject(rows).count().iterate(); g.inject(wholeRows).unfold().mergeV()",
+                "g.inject(rows).unfold().constant([name: 'a']).mergeV()"
+            })
+    void acceptsRowsWhoseEmptyMapsAreNotUsed(String script) {
+        assertThatCode(() -> JavaScriptSetCheck.checkScript(script, BINDINGS)).doesNotThrowAnyException();
+    }
+}
