@@ -2,6 +2,7 @@
 
 An independent model that wrote none of the changes reviewed them at 40dbde0b. "Ran" means that it ran the test, and "read" that it only read the
 code. It ran no cluster test, fault scenario or deliberate bug. Its only change is the tighter bound in `HeavyQuerySchedulerTest`.
+Rows that a [later review](#the-last-review) has settled show its verdict.
 
 ## Tests that lost lines since 0.2.0
 
@@ -28,7 +29,7 @@ Three checks that were added after 0.2.0 were changed again. All were only read.
 | --- | --- | --- |
 | 0bb07c71 | `query-results.txt` | **Weaker, and a known issue.** The ids of `EUR` and `USD` [must collide](bug-queries-3-vertex-property-ids-collide.md) to stay those of 0.2.0. The old assertion runs in `KnownQueryIssuesTest`, expected to fail, and `refusesAnIdThatNamesPropertiesOfTwoVertices` covers `hasId()` |
 | 2ce6e6b2 | `query-results.txt` | Restored: all three original rows are back beside their replacements, and pass |
-| 6ea2c27a | `FrontMemoryTest` | **Weaker under concurrency.** All 20 concurrent wide unions may time out; a single one must complete |
+| 6ea2c27a | `FrontMemoryTest` | Restored: one of 20 concurrent wide unions must complete. The change had hidden [a collapse](bug-concurrent-wide-unions-all-time-out.md) |
 
 ## Checks that were loosened before 0.2.0
 
@@ -38,7 +39,7 @@ Three checks that were added after 0.2.0 were changed again. All were only read.
 | b9917fdf | `FrontMemoryTest`, `simplePath()` | Restored | Read |
 | b9917fdf, 273e457b | `FrontMemoryTest`, wide union | No weakening: 500 branches is a documented limit, tested from both sides | Read |
 | bdc4758c | `PaymentChecker` | Restored: an expired payment must have been written, and appear once | Ran `AnswerCheckerTest` |
-| 8aea4c6b, 6b4d9ce0 | Warm-up | Restored in fault runs. **Still weakened** in `TestCluster` and `ClusterUnderTest.upgradeNodes`, which skip it | Read |
+| 8aea4c6b, 6b4d9ce0 | Warm-up | Restored in fault runs, also after `--upgrade-from`. `TestCluster` still skips it | See below |
 | 518c504d | `FrontHealthTest`, cold front server | Restored | Read |
 | 07574880, bec7778b | `FrontHealthTest`, warm-up requests | Restored; `WarmUpTest` now requires zero errors | Read |
 | ff68e389 | `DifferentialTest`, resends | Restored | Read |
@@ -46,7 +47,7 @@ Three checks that were added after 0.2.0 were changed again. All were only read.
 | fd43e449 | `MembershipFaults` | Restored after this review. The last `--metadata` voter is replaced too, and the operator then updates that list, as the manual requires | Its author ran the simulator |
 | 0618bbe4 | `StressGraph` | Restored | Read |
 | ee492543 | `HeavyQuerySchedulerTest`, growth | Replaced by a narrower range: 40 MiB to 48 MiB plus two tasks. The old upper bound fails by 168,352 bytes. At 500 requests/s the lane is in the documented tier of 8 MiB/s | Ran both |
-| 0d20c00f | `HeavyQuerySchedulerTest`, pacing | **Still weakened,** by design: moderate queries on a mixed lane are not paced | Ran the current test |
+| 0d20c00f | `HeavyQuerySchedulerTest`, pacing | Follows a documented change: moderate queries on a mixed lane are not paced | Ran the current test |
 | 8c959e30 | `ReadGenerator`, `FlowGenerator` | Replaced by `OperandGenerator.followSimplePaths`: two labels and no loop bound, though among 10 vertices | Read |
 | 7f84446a | `ReadRoutingTest` | Restored: 3 s for 60 ms. The case of 420 ms always had 5 s | Ran |
 | eab7cffa | `CongestedPartitionTest` | Restored. The old workload had hidden a collapse, in which 61 of 3,000 commits succeeded where 1,000 must. After its fix, about 1,100 do | Ran |
@@ -72,8 +73,26 @@ Three other independent models read these. None wrote the change that it judged,
 | `AdminProxy` | As strict |
 | `SupernodeTest` | Stricter, at 288 accesses, but still above the original 148 |
 
-Not reviewed: `admitsTheLargestElementOfARestore` has a pool of 1 GiB, `KnownStorageIssuesTest` has `--rebuild-delay=300`, and
-`DriverArgumentCheckTest` refuses an empty map only where it is used.
+## The last review
 
-**Weaker, and not reviewed:** `FrontMemoryTest.completesOrRefusesEachOfManyLargeResults` also accepts that the storage node sheds a read as overloaded.
-That happened in one of five runs of the suite, after a wait of 524 ms. Whether the changes for the overload collapse made it likelier was not examined.
+Another independent model judged these at 26ed2642. It wrote none of them. The replacements are its own.
+
+| Test | Verdict | How |
+| --- | --- | --- |
+| `FrontMemoryTest.completesOrRefusesEachOfManyLargeResults` | **The old assertion was wrong,** and 26ed2642 was looser than necessary. Replaced; see below | Ran, also on 0.2.0 |
+| `FrontMemoryTest`, concurrent unions | Restored after a fix in the system | Ran |
+| `ClusterUnderTest.upgradeNodes` | Restored. The option had also skipped the warm-up of every later restart | One run of 60 s from 0.1.0 passed |
+| `TestCluster` | **Not restored.** A warm-up of up to 40 s for each test cluster does not fit the suite. Its tests meet cold nodes, which is no easier; `WarmUpTest`, `FrontHealthTest` and fault runs cover the warm-up | Read |
+| `HeavyQuerySchedulerTest`, pacing | No weakening of a promise: [the manual](../docs/queries.md#memory-and-overload) of 0.2.0 has these tiers, and the test asserts both sides of the threshold | Read |
+| `SupernodeTest` | **Not restored.** The bound is the cached head plus a constant, at a degree of a million, as it was at 148. The head has doubled | Read |
+| `CongestedPartitionTest` | Stricter. Both workloads keep their limits, and a third is new | Read |
+| `GraphCommandTest`, `PartialFailureTest`, `SlowNodeDetectorTest` | Stricter: added cases and extracted methods | Read |
+| `Front` of the index tests | As strict. Only helpers changed, and `applySchema` builds a new activator for each step, as an operator's requests do | Read |
+| `admitsTheLargestElementOfARestore` | As strict. Its pool of 1 MiB had required admitting a body that exhausts the heap, and a new test covers small pools | Read |
+| `KnownStorageIssuesTest` | As strict. `--rebuild-delay=300` keeps a slow host from repairing the loss that the test needs | Read |
+| `DriverArgumentCheckTest` | **Weaker, and a known issue.** The first version refused correct programs. The case that it lost is expected to fail in `KnownDriverIssuesTest`, and merges are [checked again](bug-drivers-3-arguments-sent-as-maps.md) | Ran |
+
+**The shed read.** The front server, not storage, refuses a read that has waited 0.5 s for a congested partition. [The manual](../docs/transactions.md) promises that limit, and the code
+is that of 0.2.0. In six alternating cold runs of the test's requests, at a load average of about 50, both 0.2.0 and this build shed reads twice. With the storage node on a seventh of a core,
+both shed again. Waiting on would break the promise, so the system is unchanged. The test now accepts that refusal only with a wait of at least 500 ms, and requires the complete result when that
+request is sent again. As before, one of the 30 first attempts must succeed.
