@@ -23,7 +23,7 @@ RFC 6455, needs a new session or connection after such a refusal. The Python dri
 `rollback()` on one connection and its write on another. Whether it sent the write before the last rollback or after the last begin, the server reads the same bytes in the same order.
 Only a response that the client has provably read on the write's connection after that begin could separate the two, and HTTP has no unrequested message. A ping on every
 connection at each begin fails too: a blocking client reads it only after it has sent its write. So a rule that always refuses the first order never lets the second commit.
-An HTTP client that abandons a request closes its connection, which ends the transaction. The drivers' `g.tx()` uses a new session for each transaction.
+An HTTP client that abandons a request closes its connection, which ends the transaction. Each `g.tx()` of a driver has a new session.
 `KnownQueryIssuesTest.keepsAScriptDelayedOnAThirdConnectionOutOfTheRetriedTransaction` is expected to fail.
 
 **Test.** `TransactionSessionTest.commitsNoScriptThatARollbackMayHaveOvertaken`, `keepsADelayedScriptOutOfTheNextTransactionAndAdmitsTheRetry` and

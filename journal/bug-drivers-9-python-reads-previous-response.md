@@ -25,6 +25,10 @@ the first ping, and still no pong, it gets no more pings. A payload has 125 byte
 
 That version also left out the bytecode of `g.tx()`. Only the responses to the commit and the close must bypass the gate, for the report of a failed commit.
 
+**A third model found two more gaps on loopback.** The 50 ms left out the time to read, decode and compile a large request, and to verify a password; they now start at its first byte.
+And in 2 of 300 responses near the timeout, the driver sent its pong and then timed out. Its timeout restarts with each message, so a partial one now precedes the ping. With the real driver,
+none of 3 and 72 such timeouts then gave a wrong result. An error can have no partial message, which would end the driver's iterator. It can thus be raised by the next request, whose response is therefore held too.
+
 **Cost.** One more round trip for those responses to Python.
 
 **Open.** A final message that the network delays past the timeout has left the server, and the driver accepts it under the id of the earlier request, which it

@@ -55,4 +55,9 @@ final class ForwardingResponder extends Responder {
     boolean precedesRefusal(SessionKey session) {
         return target.precedesRefusal(session);
     }
+
+    @Override
+    boolean hasArrivedBefore(long nanos) {
+        return target.hasArrivedBefore(nanos);
+    }
 }

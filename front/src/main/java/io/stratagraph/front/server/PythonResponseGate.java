@@ -24,8 +24,11 @@ import org.jspecify.annotations.Nullable;
 final class PythonResponseGate {
     /** The end of a response. Its buffer is on the heap, and needs no release. */
     interface FinalMessage {
-        /** Sends the results of this message as a partial one, and returns the remainder in at most 125 bytes. */
-        byte[] reduceToPingPayload();
+        /** Sends the results as a partial message, which restarts the driver's timeout. Returns false for an error. */
+        boolean trySendResultsAhead();
+
+        /** Encodes what remains without the results, in at most 125 bytes. */
+        byte[] encodePingPayload();
 
         WebSocketFrame createFrame();
     }
@@ -59,6 +62,9 @@ final class PythonResponseGate {
     /** Whether unread messages may precede the current response. The driver can fail on any of them. */
     private boolean hasUnreadMessages;
 
+    /** No partial message precedes an error, so the driver's timeout can end right after its pong. */
+    private boolean holdsSlowError;
+
     private @Nullable WebSocketFrame heldFrame;
     private Cancellable releaseConnection = () -> {};
 
@@ -73,12 +79,12 @@ final class PythonResponseGate {
     }
 
     /** Discards the rest of the previous response, and returns the number of the new request. */
-    long startRequest() {
+    long startRequest(long arrivalNanos) {
         hasUnreadMessages |= !isResponseComplete;
         discardHeldFrame();
         isResponseComplete = false;
         hasSentPartial = false;
-        requestStartNanos = loop.getNanos();
+        requestStartNanos = arrivalNanos;
         return ++requestNumber;
     }
 
@@ -104,10 +110,12 @@ final class PythonResponseGate {
             connection.write(message.createFrame());
             return;
         }
+        boolean isError = !message.trySendResultsAhead();
+        holdsSlowError = isError && loop.getNanos() - requestStartNanos >= MIN_READ_TIMEOUT_NANOS;
         if (hasReceivedPong) {
             pingPayload = ByteBufUtil.getBytes(Unpooled.copyLong(requestNumber));
         } else {
-            pingPayload = message.reduceToPingPayload();
+            pingPayload = message.encodePingPayload();
             lastRequestBeforePong = Math.min(lastRequestBeforePong, requestNumber + partialCount + 1);
         }
         holdFrame(message.createFrame());
@@ -137,7 +145,7 @@ final class PythonResponseGate {
             connection.write(frame.retain());
             discardHeldFrame();
             isResponseComplete = true;
-            hasUnreadMessages = false;
+            hasUnreadMessages = holdsSlowError;
         }
     }
 

@@ -78,6 +78,11 @@ abstract class Responder {
         return false;
     }
 
+    /** Returns whether the request's first byte is known to have been read before {@code nanos}. Thread-safe. */
+    boolean hasArrivedBefore(long nanos) {
+        return false;
+    }
+
     final boolean leavesTransactionOpen() {
         return leavesTransactionOpen;
     }

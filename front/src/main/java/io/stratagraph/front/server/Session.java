@@ -53,6 +53,8 @@ final class Session {
     /** A failure that the claim does not show yet. If {@code needsClaim}, the request may have been the first of its transaction. */
     private record PendingAbort(boolean needsClaim, long expiryNanos) {}
 
+    private final SessionKey key;
+    private final RecentRollbacks recentRollbacks;
     private final TransactionManager transactions;
     private final EventLoop loop;
     private final QueryExecutor executor;
@@ -104,10 +106,13 @@ final class Session {
             TransactionManager transactions,
             QueryExecutor executor,
             MemoryPool memory,
+            RecentRollbacks recentRollbacks,
             LongSupplier wallClockMillis,
             Consumer<Session> idleListener) {
         this.autocommitMarker = new AutocommitMarker(key, transactions, wallClockMillis);
         this.rollbackFence = new RollbackFence(key, transactions);
+        this.key = key;
+        this.recentRollbacks = recentRollbacks;
         this.memory = memory;
         this.transactions = transactions;
         this.loop = transactions.getLoop();
@@ -301,6 +306,9 @@ final class Session {
         if (transaction != null && !owner.isValid()) {
             throw new AccessRevokedException();
         }
+        if (request.query().isMutating() && recentRollbacks.isOvertaken(key, submitted)) {
+            throw StratagraphException.retryable("a rollback on another connection has overtaken the write");
+        }
         return checkClaim(submitted);
     }
 
@@ -416,6 +424,7 @@ final class Session {
                 .thenCompose(_ -> updateAutocommitMarker(request, false))
                 .thenAccept(hasCommittedAlone -> {
                     failure = null;
+                    recentRollbacks.recordRollback(key, submitted, loop.getNanos());
                     // A server that opens a transaction for every script would undo those writes, so success would
                     // mislead.
                     if (hasCommittedAlone) {
@@ -425,7 +434,7 @@ final class Session {
                 });
     }
 
-    /** Delayed bytecode needs no fence, since it only opens a transaction that nobody commits. */
+    /** Bytecode has no fence: most drivers never commit the transaction that it opens, and one with a pool would use up the refusal itself. */
     private CompletableFuture<?> fenceDelayedScripts(SessionRequest rollback) {
         if (!isBegunByScript && !rollback.request().query().isScript()) {
             return CompletableFuture.completedFuture(null);

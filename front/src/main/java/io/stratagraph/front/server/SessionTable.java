@@ -34,6 +34,7 @@ final class SessionTable {
     private final MemoryPool memory;
     private final LongSupplier wallClockMillis;
     private final Map<SessionKey, Session> sessions = new HashMap<>();
+    private final RecentRollbacks recentRollbacks = new RecentRollbacks();
 
     /** The sessions without a request in progress, least recently used first. */
     private final SequencedSet<SessionKey> idleWithTransaction = new LinkedHashSet<>();
@@ -68,6 +69,7 @@ final class SessionTable {
                         transactions,
                         executor,
                         memory,
+                        recentRollbacks,
                         wallClockMillis,
                         session -> handleIdleSession(key, session)));
     }

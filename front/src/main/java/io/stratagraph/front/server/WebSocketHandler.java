@@ -30,9 +30,11 @@ import io.stratagraph.front.server.wire.RequestHeader;
 import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.model.StratagraphException;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.apache.tinkerpop.gremlin.process.traversal.GraphOp;
 import org.apache.tinkerpop.gremlin.util.Tokens;
 import org.apache.tinkerpop.gremlin.util.message.ResponseStatusCode;
@@ -53,6 +55,19 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
             StratagraphException.retryable(
                     "the request was too large to keep until its connection had authenticated; send it again, or send a small request first"));
 
+    /**
+     * What was known when a message was read. A later message or pong can be handled before it is decoded.
+     *
+     * @param startNanos when its first byte was read
+     * @param pongNumber the last pong of {@code refusalBarrier} that preceded it
+     * @param requestNumber its number in {@code responseGate}, or 0 if its response is written directly
+     */
+    private record Arrival(long startNanos, long pongNumber, long requestNumber) {
+        Arrival bypassGate() {
+            return new Arrival(startNanos, pongNumber, 0);
+        }
+    }
+
     private final ClientConnection connection;
     private final SaslGate gate;
     private final DriverProfile driver;
@@ -60,6 +75,11 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
 
     /** Null unless the client is TinkerPop's Python driver. Other Python clients send concurrent requests. */
     private final @Nullable PythonResponseGate responseGate;
+
+    /** Whether a part of the next frame was read, first at {@code incompleteSinceNanos}. */
+    private boolean hasIncompleteInput;
+
+    private long incompleteSinceNanos;
 
     private WebSocketHandler(ClientConnection connection, SaslGate gate, String userAgent) {
         this.driver = DriverProfile.fromUserAgent(userAgent, true);
@@ -74,21 +94,22 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     /** Completes the handshake and replaces the HTTP handlers of {@code context}. */
     static void upgrade(
             ChannelHandlerContext context, FullHttpRequest request, ClientConnection connection, SaslGate gate) {
+        WebSocketHandler handler =
+                new WebSocketHandler(connection, gate, request.headers().get(HttpHeaderNames.USER_AGENT, ""));
+        BufferAccount input =
+                new BufferAccount(connection.getLane().memory(), () -> connection.abort(BufferAccount.REFUSAL));
         try {
-            new Handshaker(
-                            request.uri(),
-                            new BufferAccount(
-                                    connection.getLane().memory(), () -> connection.abort(BufferAccount.REFUSAL)))
+            new Handshaker(request.uri(), byteCount -> {
+                        handler.recordIncompleteInput(byteCount);
+                        input.setByteCount(byteCount);
+                    })
                     .handshake(context.channel(), request);
         } catch (WebSocketHandshakeException e) {
             throw StratagraphException.invalidRequest("invalid WebSocket handshake: " + e.getMessage());
         }
         connection.markWebSocket();
         context.pipeline()
-                .addLast(
-                        new FrameBatcher(),
-                        new WebSocketFrameAggregator(MAX_FRAME_BYTES),
-                        new WebSocketHandler(connection, gate, request.headers().get(HttpHeaderNames.USER_AGENT, "")))
+                .addLast(new FrameBatcher(), new WebSocketFrameAggregator(MAX_FRAME_BYTES), handler)
                 .remove(context.handler())
                 .remove(HttpRequestReader.class);
         if (gate.getLogin() == null) {
@@ -96,6 +117,23 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
                     context.pipeline().context(RequestFrameDecoder.class).name();
             context.pipeline().addBefore(decoderName, null, gate.getLimiter());
         }
+    }
+
+    private void recordIncompleteInput(long byteCount) {
+        if (byteCount > 0 && !hasIncompleteInput) {
+            hasIncompleteInput = true;
+            incompleteSinceNanos = connection.getLane().loop().getNanos();
+        }
+    }
+
+    private Arrival recordArrival(boolean isRequest) {
+        long startNanos = hasIncompleteInput
+                ? incompleteSinceNanos
+                : connection.getLane().loop().getNanos();
+        return new Arrival(
+                startNanos,
+                refusalBarrier.getLastPongNumber(),
+                isRequest && responseGate != null ? responseGate.startRequest(startNanos) : 0);
     }
 
     @Override
@@ -111,6 +149,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
                 connection.writeAndTrack(frame.retain()).thenRun(connection::close);
             default -> {}
         }
+        hasIncompleteInput = false;
     }
 
     @Override
@@ -134,53 +173,52 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
         if (gate.getLogin() == null || gate.getLimiter().isMessageTruncated()) {
             handleBeforeLogin(context, format, message, text);
         } else {
-            dispatchMessage(context, format, message, text);
+            dispatchMessage(context, format, message, text, recordArrival(true));
         }
     }
 
     /** Decodes only the header of {@code message}, which suffices to respond to it or to verify a password. */
     private void handleBeforeLogin(ChannelHandlerContext context, WireFormat format, ByteBuf message, boolean text) {
         RequestHeader header = format.decodeHeader(message);
-        Responder responder =
-                new FrameResponder(format, Objects.requireNonNullElse(header.id(), UNKNOWN_REQUEST_ID), false, text);
-        if (header.operation().equals(Tokens.OPS_AUTHENTICATION)) {
+        boolean isSaslResponse = header.operation().equals(Tokens.OPS_AUTHENTICATION);
+        Arrival arrival = recordArrival(!isSaslResponse);
+        Responder responder = new FrameResponder(
+                format, Objects.requireNonNullElse(header.id(), UNKNOWN_REQUEST_ID), false, text, arrival);
+        if (isSaslResponse) {
             gate.verifyResponse(header.saslResponse(), responder);
             return;
         }
         ByteBuf copy = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(message));
         if (gate.getLimiter().isMessageTruncated()) {
-            gate.holdRequest(responder, () -> refuseMessage(format, copy, text, TRUNCATED));
+            gate.holdRequest(responder, () -> refuseMessage(format, copy, text, arrival, TRUNCATED));
         } else {
-            gate.holdRequest(responder, () -> dispatchMessage(context, format, copy, text));
+            gate.holdRequest(responder, () -> dispatchMessage(context, format, copy, text, arrival));
         }
     }
 
-    private void dispatchMessage(ChannelHandlerContext context, WireFormat format, ByteBuf message, boolean text) {
+    private void dispatchMessage(
+            ChannelHandlerContext context, WireFormat format, ByteBuf message, boolean text, Arrival arrival) {
         UUID refusedId = connection.getLane().dispatcher().refuseBeforeDecoding(connection, format, message);
         if (refusedId != null) {
-            new FrameResponder(format, refusedId, false, text)
-                    .useResponseGate()
-                    .sendError(RequestDispatcher.OVERLOADED);
+            new FrameResponder(format, refusedId, false, text, arrival).sendError(RequestDispatcher.OVERLOADED);
             return;
         }
-        // A pong can overtake a message that is decoded on another thread.
-        long pongNumber = refusalBarrier.getLastPongNumber();
         connection
                 .getIntake()
                 .addMessage(
                         message,
                         () -> DriverArgumentCheck.checkRequest(format.decodeRequest(message), format, driver),
-                        request -> dispatchRequest(context, format, request, text, pongNumber),
+                        request -> dispatchRequest(context, format, request, text, arrival),
                         failure -> {
                             if (failure instanceof StratagraphException) {
-                                refuseMessage(format, message, text, ClientError.of(failure));
+                                refuseMessage(format, message, text, arrival, ClientError.of(failure));
                             } else {
                                 exceptionCaught(context, failure);
                             }
                         });
     }
 
-    private void refuseMessage(WireFormat format, ByteBuf message, boolean text, ClientError error) {
+    private void refuseMessage(WireFormat format, ByteBuf message, boolean text, Arrival arrival, ClientError error) {
         UUID requestId = Objects.requireNonNullElse(format.decodeHeader(message).id(), UNKNOWN_REQUEST_ID);
         connection
                 .getLane()
@@ -191,22 +229,20 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
                         format,
                         message,
                         error,
-                        new FrameResponder(format, requestId, false, text).useResponseGate()::sendError);
+                        new FrameResponder(format, requestId, false, text, arrival)::sendError);
     }
 
     private void dispatchRequest(
-            ChannelHandlerContext context, WireFormat format, RequestCompiler compiler, boolean text, long pongNumber) {
+            ChannelHandlerContext context, WireFormat format, RequestCompiler compiler, boolean text, Arrival arrival) {
         WireRequest request = compiler.getMessage();
         boolean bytecode = request.operation().equals(Tokens.OPS_BYTECODE);
-        FrameResponder responder = new FrameResponder(format, request.id(), bytecode, text);
-        responder.pongNumber = pongNumber;
+        // CommitFailureGuard relies on the driver reading these responses late.
+        boolean bypassesGate =
+                request.isOperation(GraphOp.TX_COMMIT) || request.operation().equals(Tokens.OPS_CLOSE);
+        FrameResponder responder =
+                new FrameResponder(format, request.id(), bytecode, text, bypassesGate ? arrival.bypassGate() : arrival);
         responder.sendsUnreadableError =
                 driver.language() == DriverProfile.Language.PYTHON && request.isOperation(GraphOp.TX_COMMIT);
-        responder.useResponseGate();
-        if (request.isOperation(GraphOp.TX_COMMIT) || request.operation().equals(Tokens.OPS_CLOSE)) {
-            // CommitFailureGuard relies on the driver reading these responses late.
-            responder.requestNumber = 0;
-        }
         Login login = Objects.requireNonNull(gate.getLogin());
         if (!login.isValid()) {
             // The Java driver cannot respond to a second challenge, but it authenticates again on a new connection.
@@ -235,41 +271,37 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     }
 
     private static final class Handshaker extends WebSocketServerHandshaker13 {
-        private final BufferAccount input;
+        private final LongConsumer bufferListener;
 
-        Handshaker(String uri, BufferAccount input) {
+        Handshaker(String uri, LongConsumer bufferListener) {
             super(uri, null, false, MAX_FRAME_BYTES);
-            this.input = input;
+            this.bufferListener = bufferListener;
         }
 
         @Override
         protected WebSocketFrameDecoder newWebsocketDecoder() {
-            return new RequestFrameDecoder(decoderConfig(), input::setByteCount);
+            return new RequestFrameDecoder(decoderConfig(), bufferListener);
         }
     }
 
     private final class FrameResponder extends Responder {
         private final WireFormat format;
         private final boolean text;
+        private final Arrival arrival;
 
         /** Set for a commit of the Python driver; see {@link CommitFailureGuard}. */
         private boolean sendsUnreadableError;
 
-        /** The request's number in {@code responseGate}, or 0 if its frames are written directly. */
-        private long requestNumber;
-
-        /** The last pong of {@code refusalBarrier} that preceded the request. */
-        private long pongNumber;
-
-        FrameResponder(WireFormat format, UUID requestId, boolean asTraversers, boolean text) {
+        FrameResponder(WireFormat format, UUID requestId, boolean asTraversers, boolean text, Arrival arrival) {
             super(format, driver, requestId, asTraversers);
             this.format = format;
+            this.arrival = arrival;
             this.text = text && format instanceof GraphSonFormat;
         }
 
-        FrameResponder useResponseGate() {
-            requestNumber = responseGate == null ? 0 : responseGate.startRequest();
-            return this;
+        @Override
+        boolean hasArrivedBefore(long nanos) {
+            return arrival.startNanos() - nanos < 0;
         }
 
         @Override
@@ -292,15 +324,15 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
 
         @Override
         boolean precedesRefusal(SessionKey session) {
-            return refusalBarrier.precedesRefusal(session, pongNumber);
+            return refusalBarrier.precedesRefusal(session, arrival.pongNumber());
         }
 
         @Override
         void send(ByteBuf message) {
-            if (responseGate == null || requestNumber == 0) {
+            if (responseGate == null || arrival.requestNumber() == 0) {
                 connection.write(createFrame(message));
             } else {
-                responseGate.sendPartial(requestNumber, createFrame(message));
+                responseGate.sendPartial(arrival.requestNumber(), createFrame(message));
             }
         }
 
@@ -319,19 +351,24 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
 
         /** {@code status} and {@code statusText} are what remains of {@code message} without its results. */
         private void endResponse(ByteBuf message, ResponseStatusCode status, String statusText) {
-            if (responseGate == null || requestNumber == 0) {
+            if (responseGate == null || arrival.requestNumber() == 0) {
                 connection.write(createFrame(message));
                 return;
             }
-            responseGate.sendFinal(requestNumber, new PythonResponseGate.FinalMessage() {
+            responseGate.sendFinal(arrival.requestNumber(), new PythonResponseGate.FinalMessage() {
                 private ByteBuf remainder = message;
 
                 @Override
-                public byte[] reduceToPingPayload() {
-                    if (status.isSuccess() && PingMessages.tryMarkPartial(format, message)) {
-                        send(message);
+                public boolean trySendResultsAhead() {
+                    if (status.isSuccess()) {
+                        send(PingMessages.tryMarkPartial(format, message) ? message : encodeResults(List.of(), false));
                         remainder = encodeStatus(status);
                     }
+                    return status.isSuccess();
+                }
+
+                @Override
+                public byte[] encodePingPayload() {
                     return PingMessages.encodeStatus(format, getRequestId(), status, statusText);
                 }
 

@@ -8,6 +8,7 @@ import io.stratagraph.verification.cluster.TestCluster;
 import io.stratagraph.verification.faults.cluster.Commands;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
 import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
@@ -97,6 +98,36 @@ class AbandonedResponseTest {
 
             String requestId = client.sendScript("g.inject(5)");
             assertThat(client.readFinalMessageId()).isEqualTo(requestId);
+        }
+    }
+
+    /** The time before a request is decoded also includes its compilation on another thread, and its login. */
+    @Test
+    void endsNoRequestWithTheResponseToOneThatWasDecodedAfterTheReadTimeout() throws Exception {
+        try (PythonClient client = new PythonClient(cluster.getEndpoint(0));
+                PythonClient observer = new PythonClient(cluster.getEndpoint(0))) {
+            for (int count = 0; count < 200; count++) {
+                client.submitScript("g.inject(5)");
+            }
+            client.sendScriptSlowly("g.inject(5)", Duration.ofMillis(1_500));
+            observer.sendScript(ENDLESS_READ.formatted(500));
+            observer.readFinalMessageId();
+
+            String requestId = client.sendScript("g.inject(5)");
+            assertThat(client.readFinalMessageId()).isEqualTo(requestId);
+        }
+    }
+
+    /** Each message restarts the driver's timeout, which could otherwise end between the pong and the final message. */
+    @ParameterizedTest
+    @ValueSource(strings = {"g.inject(5)", "g.inject(5).is(6)"})
+    void sendsAPartialMessageBeforeThePingOfASlowResponse(String script) throws Exception {
+        try (PythonClient client = new PythonClient(cluster.getEndpoint(0))) {
+            client.submitScript(THREE_MESSAGES);
+            client.sendScriptSlowly(script, Duration.ofMillis(1_500));
+
+            assertThat(client.readMessage().statusCode()).isEqualTo(206);
+            assertThat(client.readMessage().statusCode()).isEqualTo(204);
         }
     }
 

@@ -3,11 +3,13 @@ package io.stratagraph.verification.gremlin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.runtime.NodeAddress;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /** A WebSocket whose caller decides when it reads, and whether it responds to a ping. The JDK's client always responds. */
 final class BlockingWebSocket implements AutoCloseable {
@@ -24,6 +26,7 @@ final class BlockingWebSocket implements AutoCloseable {
 
     private final Socket socket;
     private final DataInputStream input;
+    private byte withheldByte;
 
     BlockingWebSocket(NodeAddress endpoint, String userAgent) throws IOException {
         this(new Socket(endpoint.host(), endpoint.port()), userAgent);
@@ -56,6 +59,21 @@ final class BlockingWebSocket implements AutoCloseable {
         sendFrame(BINARY, payload);
     }
 
+    /** Writes {@code payloads} at once, except for the last byte, which {@link #sendWithheldByte} adds. */
+    void sendAllButLastByte(byte[]... payloads) throws IOException {
+        ByteArrayOutputStream frames = new ByteArrayOutputStream();
+        for (byte[] payload : payloads) {
+            frames.write(encodeFrame(BINARY, payload));
+        }
+        byte[] bytes = frames.toByteArray();
+        socket.getOutputStream().write(bytes, 0, bytes.length - 1);
+        withheldByte = bytes[bytes.length - 1];
+    }
+
+    void sendWithheldByte() throws IOException {
+        socket.getOutputStream().write(withheldByte);
+    }
+
     /** Returns the payload of the next frame that is no ping, and responds to the pings before it. */
     byte[] readMessage() throws IOException {
         Frame frame = readFrame();
@@ -75,8 +93,12 @@ final class BlockingWebSocket implements AutoCloseable {
         return new Frame(opcode, payload);
     }
 
-    /** Sends at most 65,535 bytes, with a mask of zeros. */
     private void sendFrame(int opcode, byte[] payload) throws IOException {
+        socket.getOutputStream().write(encodeFrame(opcode, payload));
+    }
+
+    /** Encodes at most 65,535 bytes, with a mask of zeros. */
+    private static byte[] encodeFrame(int opcode, byte[] payload) {
         ByteBuffer frame = ByteBuffer.allocate(payload.length + 8).put((byte) (0x80 | opcode));
         if (payload.length < 126) {
             frame.put((byte) (0x80 | payload.length));
@@ -84,7 +106,7 @@ final class BlockingWebSocket implements AutoCloseable {
             frame.put((byte) (0x80 | 126)).putShort((short) payload.length);
         }
         frame.putInt(0).put(payload);
-        socket.getOutputStream().write(frame.array(), 0, frame.position());
+        return Arrays.copyOf(frame.array(), frame.position());
     }
 
     @Override

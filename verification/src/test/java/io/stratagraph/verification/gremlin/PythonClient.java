@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.stratagraph.runtime.NodeAddress;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -105,16 +106,30 @@ final class PythonClient implements AutoCloseable {
         return message.requestId();
     }
 
+    /** Sends {@code script} so that it is complete only {@code delay} after its first byte. */
+    void sendScriptSlowly(String script, Duration delay) throws IOException, InterruptedException {
+        socket.sendAllButLastByte(encodeRequest(createRequest("eval", script)));
+        Thread.sleep(delay);
+        socket.sendWithheldByte();
+    }
+
     private String sendRequest(String operation, Object gremlin) throws IOException {
+        RequestMessage request = createRequest(operation, gremlin);
+        socket.sendMessage(encodeRequest(request));
+        return request.getRequestId().toString();
+    }
+
+    private byte[] encodeRequest(RequestMessage request) throws IOException {
+        return ByteBufUtil.getBytes(serializer.serializeRequestAsBinary(request, new UnpooledByteBufAllocator(false)));
+    }
+
+    private RequestMessage createRequest(String operation, Object gremlin) {
         RequestMessage.Builder builder =
                 RequestMessage.build(operation).addArg("gremlin", gremlin).addArg("aliases", Map.of("g", "g"));
         if (sessionId != null) {
             builder.addArg("session", sessionId);
         }
-        RequestMessage request = builder.create();
-        socket.sendMessage(ByteBufUtil.getBytes(
-                serializer.serializeRequestAsBinary(request, new UnpooledByteBufAllocator(false))));
-        return request.getRequestId().toString();
+        return builder.create();
     }
 
     @Override

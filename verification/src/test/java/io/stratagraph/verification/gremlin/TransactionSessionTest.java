@@ -641,6 +641,33 @@ class TransactionSessionTest {
         }
     }
 
+    /** The .NET driver keeps its session after a rollback, and sends each request on any connection of its pool. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void commitsNoBytecodeThatWasStillArrivingAtTheRollback(boolean retriesFirst) throws Exception {
+        WebSocketProbe first = openProbe(0, DOTNET);
+        try (BlockingWebSocket slow = new BlockingWebSocket(cluster.getEndpoint(0), DOTNET)) {
+            // The response to the first message shows that the server has read the start of the second.
+            slow.sendAllButLastByte(
+                    WebSocketProbe.encodeRequest(sessionId + "other", "g.inject(1)"),
+                    WebSocketProbe.encodeRequest(sessionId, createWrite(1)));
+            slow.readMessage();
+            assertThat(first.submit(sessionId, ROLLBACK)).isEqualTo(OK);
+            if (retriesFirst) {
+                assertThat(first.submit(sessionId, createWrite(2))).isEqualTo(OK);
+            }
+            slow.sendWithheldByte();
+            slow.readMessage();
+            assertThat(first.submit(sessionId, COMMIT)).startsWith("RETRYABLE: ");
+
+            assertThat(first.submit(sessionId, ROLLBACK)).isEqualTo(OK);
+            slow.sendMessage(WebSocketProbe.encodeRequest(sessionId, createWrite(3)));
+            slow.readMessage();
+            assertThat(first.submit(sessionId, COMMIT)).isEqualTo(OK);
+        }
+        assertThat(readWrittenNumbers()).containsExactly(3);
+    }
+
     @Test
     void commitsEachBytecodeWriteOfAManagedSession() {
         Client session = cluster.openDriver(0).connect(sessionId, true);
