@@ -87,7 +87,7 @@ Another independent model judged these at 26ed2642. It wrote none of them. The r
 | `SupernodeTest` | **Not restored.** The bound is the cached head plus a constant, at a degree of a million, as it was at 148. The head has doubled | Read |
 | `CongestedPartitionTest` | Stricter. Both workloads keep their limits, and a third is new | Read |
 | `GraphCommandTest`, `PartialFailureTest`, `SlowNodeDetectorTest` | Stricter: added cases and extracted methods | Read |
-| `Front` of the index tests | As strict. Only helpers changed, and `applySchema` builds a new activator for each step, as an operator's requests do | Read |
+| `Front` of the index tests | As strict. Only helpers changed, though `applySchema` now builds an activator for each step. A build keeps its progress in the continuation | Read |
 | `admitsTheLargestElementOfARestore` | As strict. Its pool of 1 MiB had required admitting a body that exhausts the heap, and a new test covers small pools | Read |
 | `KnownStorageIssuesTest` | As strict. `--rebuild-delay=300` keeps a slow host from repairing the loss that the test needs | Read |
 | `DriverArgumentCheckTest` | **Weaker, and a known issue.** The first version refused correct programs. The case that it lost is expected to fail in `KnownDriverIssuesTest`, and merges are [checked again](bug-drivers-3-arguments-sent-as-maps.md) | Ran |
