@@ -1,6 +1,7 @@
 package io.stratagraph.front.server.wire;
 
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.value.Dates;
 import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.time.OffsetDateTime;
@@ -32,7 +33,8 @@ final class JavaScriptValues {
             case BigDecimal _, Character _, TemporalAmount _ -> String.valueOf(value);
             case OffsetDateTime date
             when Math.abs(date.toEpochSecond()) >= MAX_EPOCH_SECONDS -> throw createDateError();
-            case Date date when Math.abs(date.getTime() / 1_000) >= MAX_EPOCH_SECONDS -> throw createDateError();
+            case Date date
+            when Math.abs(Dates.toInstant(date).getEpochSecond()) >= MAX_EPOCH_SECONDS -> throw createDateError();
             // The driver reads the years 0 to 99 of an OffsetDateTime as 1900 to 1999.
             case OffsetDateTime date when date.getYear() >= 0 && date.getYear() < 100 -> WireDates.toDate(date);
             case TemporalAccessor time when !(time instanceof OffsetDateTime) -> time.toString();
