@@ -15,6 +15,7 @@ rows around it lack, if the values below it have another form than the one above
 
 An independent model that tested loads found more. After line 21, `city,id,zip` passed for a row with a code, and `address1,account_id,zip` for one with an id; both now need a
 neighboring value of that kind. `1,Budi,ID` was refused near the start; a row with an email address as its id, or there with a numeric one in the first column, is now data.
+So is an early row whose id has the pattern of a later one, such as a UUID, which a further tester found refused.
 In a file of one column, an id that equals the header was skipped silently; it now gets a notice, and quotes make it a value.
 
 **Cost.** A second header is missed if it moves the id column, shares no other name, has a name such as `1`, and neither of the two columns changes its form. So is one that shares no name at all, unless it has a name like `card_id` between ids with digits.

@@ -21,6 +21,7 @@ final class PlainHeaderDetector {
     private static final Pattern PERIOD = Pattern.compile("(?:19|20)\\d\\d(?:[-/].*)?");
     private static final Pattern EMAIL_ADDRESS = Pattern.compile("[^@]+@[^@]+");
     private static final Pattern ID_COLUMN_NAME = Pattern.compile("(?i:.*[_ ]id)|.*\\p{Ll}I[dD]");
+    private static final int MIN_RANDOM_ID_LENGTH = 16;
     private static final int MAX_CODE_LENGTH = 2;
 
     private enum Form {
@@ -97,15 +98,30 @@ final class PlainHeaderDetector {
                 && (!mayFollowTitle || (isUpperCase(name) && !followsEmptyRow))
                 && !isUnlikeNeighbors(namePosition, value -> value.length() <= MAX_CODE_LENGTH);
         boolean resemblesHeader = !hasNumber && !hasId && !isCode;
-        boolean startsWithNumericId = idPosition == 0 && hasId && Form.of(idField) == Form.NUMBER;
+        boolean hasTypicalId = hasId
+                && ((idPosition == 0 && Form.of(idField) == Form.NUMBER)
+                        || listFollowingValues(idPosition).stream().anyMatch(id -> haveSamePattern(idField, id)));
         return (resemblesHeader
                         || (mayFollowTitle
-                                && !startsWithNumericId
+                                && !hasTypicalId
                                 && (precedesIds(name, namePosition) || mayBeFirstHeader(row, namePosition)))
                         || changesForm(idPosition)
                         || changesForm(namePosition)
                         || interruptsNumbers(namePosition))
                 && !isValueColumn(row, namePosition);
+    }
+
+    /** Returns whether two ids may come from one sequence or generator, like {@code acct_9} and {@code acct_10}, or two UUIDs. */
+    private static boolean haveSamePattern(String first, String second) {
+        Form form = Form.of(first);
+        if (form == Form.WORD || form != Form.of(second)) {
+            return false;
+        }
+        boolean hasSameLength = first.length() == second.length();
+        return form == Form.NUMBER
+                ? hasSameLength
+                : (hasSameLength && first.length() >= MIN_RANDOM_ID_LENGTH)
+                        || first.replaceAll("\\d+", "0").equals(second.replaceAll("\\d+", "0"));
     }
 
     /** Returns whether the field is a year or a date that the rows around it lack, like the name of a column of yearly totals. */
@@ -187,6 +203,10 @@ final class PlainHeaderDetector {
         return valuePositions.get(position);
     }
 
+    private static boolean startsInUpperCase(String text) {
+        return !text.isEmpty() && Character.isUpperCase(text.charAt(0));
+    }
+
     private static boolean isUpperCase(String text) {
         return text.equals(text.toUpperCase(Locale.ROOT));
     }
@@ -208,6 +228,8 @@ final class PlainHeaderDetector {
         return ID_COLUMN_NAME.matcher(idField).matches()
                 && ID_CHARACTER.matcher(getField(previousRow, idPosition)).find()
                 && row.fields().size() > 1
+                && row.fields().stream()
+                        .allMatch(field -> field != null && startsInUpperCase(field) == startsInUpperCase(idField))
                 && row.fields().stream()
                         .allMatch(field ->
                                 field != null && COLUMN_NAME.matcher(field).matches())

@@ -470,6 +470,11 @@ class CsvLoaderTest {
                 "id | 3 | id,name,document/1,Budi,ID/2,Ann,passport/3,Cy,visa",
                 "email | 2 | email,contact/a@example.test,email/b@example.test,+4912345",
                 "column | 3 | column,type/address1,text/card_id,number/brand,text",
+                "handle | 3 | handle,name/ann12,Ann/toko_id,Pia/bob7,Bob",
+                "id | 3 | id,name,document/acct_9,Ray,ID/acct_10,Jo,passport/acct_11,Cy,visa",
+                "id | 2 | id,name,document/419d7a55-407a-4c1e,Jo,ID/7be01c9f-a3d2-49b0,Cy,visa",
+                "id | 3 | name,id,language/Ann,1000,id/Bob,1001,de/Cy,1002,fr",
+                "device | 2 | device,name,seen/d0,Device,2024-01-01/d1,Pixel 7,2024-01-02",
                 "id | 2 | city,id,country/Bali,ann,ID/Rome,bob,IT",
                 "user | 3 | user,role,since/ann,admin,2019/bob,user,2025/cat,guest,2021"
             })
