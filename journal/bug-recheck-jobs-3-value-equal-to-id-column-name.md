@@ -18,6 +18,7 @@ neighboring value of that kind. `1,Budi,ID` was refused near the start; a row wi
 So is an early row whose id has the pattern of a later one, such as a UUID, which a further tester found refused.
 In a file of one column, an id that equals the header was skipped silently; it now gets a notice, and quotes make it a value.
 
-**Cost.** A second header is missed if it moves the id column, shares no other name, has a name such as `1`, and neither of the two columns changes its form. So is one that shares no name at all, unless it has a name like `card_id` between ids with digits.
+**Cost.** A second header is missed if it moves the id column, shares no other name, has a name such as `1`, and neither of the two columns changes its form. So is one that shares no name at all, unless it has a name like `card_id` between ids with digits. Such a file is also a valid one with a single header;
+`KnownCommandIssuesTest.takesNoSecondHeaderWithOnlyOtherNamesForData` is expected to fail.
 
 **Tests.** Two rows of `CsvLoaderTest.loadsAValueThatEqualsThePlainNameOfTheIdColumn`, and `loadsValuesThatEqualColumnNames`, which failed before; `stopsAtALaterHeaderWhoseNamesResembleValues`.

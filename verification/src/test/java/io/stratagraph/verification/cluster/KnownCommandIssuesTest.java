@@ -3,6 +3,8 @@ package io.stratagraph.verification.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.cli.cluster.ClusterLayout;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -36,5 +38,15 @@ class KnownCommandIssuesTest {
         String script = "g.withSack(1, sum).V('a').out().out().barrier().addV().V('a').barrier().sack()";
 
         assertThat(cluster.runCommand("query", script).output().lines()).containsExactly("2", "2");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void takesNoSecondHeaderWithOnlyOtherNamesForData(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("parts.csv"), "user,city\nann,Rome\nshop,owner\nacme,bob\n");
+
+        cluster.runCommand("load", "--id-column=user", file.toString());
+
+        assertThat(cluster.connect(0).V("shop").toList()).isEmpty();
     }
 }
