@@ -5,7 +5,7 @@ Found by an independent model that tested the real Go driver, 3.8.1. **Both are 
 **Symptom.** Without credentials, 17 of 20 writes returned no error, and none was stored. `HasNext()` returned `false` and no error for a
 search that had failed as `RETRYABLE`.
 
-**Cause.** For a challenge that it cannot answer, the driver closes the result set before it sets the error. `HasNext()` never reads the error.
+**Cause.** For a challenge that it cannot answer, the driver closes the result set before it sets the error. `HasNext()` never reads the error, nor does `Next()` up to 3.7.7.
 
 **Why the server has no fix.** A client with `BasicAuthInfo` sends the same handshake and first request as one without credentials, and
 answers only that challenge. Any response that the second reports as an error also fails the first. Requiring `HeaderAuthInfo` would

@@ -225,7 +225,8 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
         if (magnitude.length > MAX_NUMBER_BYTES) {
             throw QueryLimits.newLimitError("digits in a number", QueryLimits.MAX_NUMBER_DIGITS);
         }
-        return new BigInteger(magnitude);
+        // The Go driver encodes zero in no bytes.
+        return magnitude.length == 0 ? BigInteger.ZERO : new BigInteger(magnitude);
     }
 
     private BigDecimal readBigDecimal() throws IOException {

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
+import org.apache.tinkerpop.gremlin.process.traversal.Merge;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.Tree;
 import org.apache.tinkerpop.gremlin.process.traversal.util.DefaultTraversalMetrics;
@@ -33,8 +34,10 @@ import org.apache.tinkerpop.gremlin.process.traversal.util.MutableMetrics;
 import org.apache.tinkerpop.gremlin.structure.Direction;
 import org.apache.tinkerpop.gremlin.structure.T;
 import org.apache.tinkerpop.gremlin.structure.Vertex;
+import org.apache.tinkerpop.gremlin.structure.io.binary.DataType;
 import org.apache.tinkerpop.gremlin.structure.util.detached.DetachedVertex;
 import org.apache.tinkerpop.gremlin.structure.util.detached.DetachedVertexProperty;
+import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
 import org.apache.tinkerpop.gremlin.structure.util.reference.ReferenceVertex;
 import org.apache.tinkerpop.gremlin.tinkergraph.structure.TinkerGraph;
 import org.apache.tinkerpop.gremlin.util.message.ResponseStatusCode;
@@ -263,10 +266,40 @@ class DriverValuesTest {
         List<Object> readable = List.of((byte) 5, Set.of(1, 2), Set.of(1, List.of(2)));
 
         assertThat(transferResult(Format.GRAPH_BINARY, userAgent, readable)).isEqualTo(readable);
-        assertThat(transferResult(Format.GRAPH_BINARY, userAgent, (byte) -5)).isEqualTo((short) -5);
+        // The driver writes uint8(200) as this byte, and must read it back as such.
+        assertThat(transferResult(Format.GRAPH_BINARY, userAgent, (byte) -56)).isEqualTo((byte) -56);
         Vertex vertex = (Vertex)
                 transferResult(Format.GRAPH_BINARY, userAgent, createVertex(Set.of(Map.of("a", 1), Map.of("a", 2))));
         assertThat(vertex.<List<Object>>value("key")).containsExactlyInAnyOrder(Map.of("a", 1), Map.of("a", 2));
+    }
+
+    @Test
+    void sendsGoNoTypeForWhichItClosesItsConnection() throws IOException {
+        String userAgent = "app Gremlin-Go.3.8.1";
+        Tree<Object> tree = new Tree<>();
+        tree.put(1, new Tree<>());
+        List<Object> readable = List.of(T.id, Direction.IN, Duration.ofDays(1), DATE_TIME);
+
+        assertThat(transferResult(Format.GRAPH_BINARY, userAgent, readable)).isEqualTo(readable);
+        assertThat(transferResult(Format.GRAPH_BINARY, userAgent, List.of(tree, Merge.onCreate, 'c')))
+                .isEqualTo(List.of(List.of(Map.of("key", 1, "value", List.of())), "onCreate", "c"));
+        assertThatThrownBy(() -> transferResult(Format.GRAPH_BINARY, userAgent, EmptyGraph.instance()))
+                .hasMessageContaining("subgraph()");
+    }
+
+    @Test
+    void readsTheZeroThatGoEncodesInNoBytes() {
+        ByteBuf request = Unpooled.buffer().writeByte(0x81).writeZero(16);
+        // The operation and the processor are empty. Then follows a map from "" to a BigDecimal of scale 2.
+        request.writeInt(0).writeInt(0).writeInt(1);
+        request.writeByte(DataType.STRING.getCode()).writeByte(0).writeInt(0);
+        request.writeByte(DataType.BIGDECIMAL.getCode())
+                .writeByte(0)
+                .writeInt(2)
+                .writeInt(0);
+
+        assertThat(GraphBinaryFormat.STANDARD.decodeRequest(request).arguments().get(""))
+                .isEqualTo(new BigDecimal("0.00"));
     }
 
     @ParameterizedTest
