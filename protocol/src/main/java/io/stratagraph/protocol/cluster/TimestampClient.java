@@ -5,6 +5,7 @@ import io.stratagraph.protocol.cluster.MetadataProtocol.Grant;
 import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampRequest;
 import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampResponse;
 import io.stratagraph.protocol.cluster.MetadataProtocol.Voter;
+import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * leader's voters is active and reports no higher term. A leader that was elected before the round began would have
  * raised the term of one of them, so the timestamp is above every timestamp issued before the round. No clock is used.
  *
- * <p>After a failed round, the replicas that were silent are also asked through one that responded; see {@link Forwarding}.
+ * <p>After a failed round, the replicas that were silent are also asked through one that responded; see {@link Forwarding}. A round
+ * that has timed out still takes responses, since on starved processors every round may time out.
  */
 final class TimestampClient {
     /** Without a send interval, this limit is what makes callers share rounds. */
@@ -176,7 +179,8 @@ final class TimestampClient {
         lateCallCounts.computeIfPresent(nodeName, (_, count) -> count > 1 ? count - 1 : null);
     }
 
-    private void finishBatch() {
+    private void finishBatch(Batch batch) {
+        batch.isFinished = true;
         batchesInFlight--;
         scheduleStart();
     }
@@ -194,6 +198,7 @@ final class TimestampClient {
         final long deadlineNanos;
         long floor;
         int failedRoundCount;
+        boolean isFinished;
 
         Batch(long deadlineNanos) {
             this.deadlineNanos = deadlineNanos;
@@ -216,6 +221,10 @@ final class TimestampClient {
         /** One element per open call. */
         private final List<String> outstandingNames = new ArrayList<>(5);
 
+        /** Each ends the wait for one call, which stays open. */
+        private final List<Runnable> timeoutActions = new ArrayList<>(5);
+
+        private @Nullable Cancellable timer;
         private boolean accepted;
 
         Round(Batch batch) {
@@ -223,6 +232,9 @@ final class TimestampClient {
         }
 
         void start() {
+            if (batch.isFinished) {
+                return;
+            }
             Collection<String> replicas = knownVoters;
             if (replicas.isEmpty() || batch.failedRoundCount > 0) {
                 replicas = new LinkedHashSet<>(knownVoters);
@@ -242,25 +254,19 @@ final class TimestampClient {
                     continue;
                 }
                 unreachedNames.add(name);
-                awaitResponse(
-                        name,
-                        false,
-                        rpc.call(address, MetadataProtocol.GET_TIMESTAMP, request, timeoutNanos)
-                                .whenComplete((_, error) -> {
-                                    if (error != null && ReplicaMonitor.isLinkFailure(error)) {
-                                        view.reportUnreached(name, address);
-                                    }
-                                }));
+                awaitResponse(name, address, rpc.call(address, MetadataProtocol.GET_TIMESTAMP, request, GIVE_UP_NANOS));
                 if (relayAddress != null && silentNames.contains(name)) {
                     awaitResponse(
                             name,
-                            true,
+                            null,
                             Forwarding.call(
-                                    rpc, relayAddress, name, MetadataProtocol.GET_TIMESTAMP, request, timeoutNanos));
+                                    rpc, relayAddress, name, MetadataProtocol.GET_TIMESTAMP, request, GIVE_UP_NANOS));
                 }
             }
             if (outstandingNames.isEmpty()) {
                 retryRound();
+            } else {
+                timer = loop.schedule(timeoutNanos, () -> timeoutActions.forEach(Runnable::run));
             }
         }
 
@@ -268,9 +274,28 @@ final class TimestampClient {
             return lateCallCounts.getOrDefault(nodeName, 0) >= MAX_LATE_CALL_COUNT && !nodeName.equals(leaderName);
         }
 
-        private void awaitResponse(String nodeName, boolean isForwarded, CompletableFuture<TimestampResponse> call) {
+        /** {@code directAddress} is null for a forwarded call. */
+        private void awaitResponse(
+                String nodeName, @Nullable NodeAddress directAddress, CompletableFuture<TimestampResponse> call) {
+            boolean isForwarded = directAddress == null;
             outstandingNames.add(nodeName);
-            call.whenComplete((response, _) -> onResponse(nodeName, isForwarded, response));
+            CompletableFuture<TimestampResponse> attempt = new CompletableFuture<>();
+            attempt.whenComplete((response, error) -> {
+                if (directAddress != null
+                        && error != null
+                        && (error instanceof CancellationException || ReplicaMonitor.isLinkFailure(error))) {
+                    view.reportUnreached(nodeName, directAddress);
+                }
+                onResponse(nodeName, isForwarded, response);
+            });
+            timeoutActions.add(() -> attempt.cancel(false));
+            call.whenComplete((response, error) -> {
+                if (error != null) {
+                    attempt.completeExceptionally(error);
+                } else if (!attempt.complete(response) && !batch.isFinished) {
+                    addReply(nodeName, isForwarded, response);
+                }
+            });
         }
 
         /** A replica that responds on both routes still confirms only once. */
@@ -293,6 +318,9 @@ final class TimestampClient {
 
         private void onResponse(String nodeName, boolean isForwarded, @Nullable TimestampResponse response) {
             outstandingNames.remove(nodeName);
+            if (outstandingNames.isEmpty() && timer != null) {
+                timer.cancel();
+            }
             if (response != null && !isForwarded) {
                 unreachedNames.remove(nodeName);
                 silentNames.remove(nodeName);
@@ -306,6 +334,15 @@ final class TimestampClient {
                 }
                 return;
             }
+            if (!batch.isFinished) {
+                addReply(nodeName, isForwarded, response);
+            }
+            if (outstandingNames.isEmpty() && !batch.isFinished) {
+                retryRound();
+            }
+        }
+
+        private void addReply(String nodeName, boolean isForwarded, @Nullable TimestampResponse response) {
             if (response != null && !hasReplyFrom(nodeName)) {
                 hasForwardedReply |= isForwarded;
                 replies.add(new Reply(nodeName, response));
@@ -325,9 +362,6 @@ final class TimestampClient {
                     knownVoters = listVoterNames(response.grant());
                     view.learnAddresses(response.grant().map());
                 }
-            }
-            if (outstandingNames.isEmpty()) {
-                retryRound();
             }
         }
 
@@ -369,7 +403,7 @@ final class TimestampClient {
             if (changesEpoch(grant)) {
                 epochStartTimestamp = grant.timestamp();
             }
-            finishBatch();
+            finishBatch(batch);
             if (grant.map() != null) {
                 view.install(grant.map(), listReachedNames());
             }
@@ -394,7 +428,7 @@ final class TimestampClient {
                 return;
             }
             view.notifyExpelledNodes();
-            finishBatch();
+            finishBatch(batch);
             StratagraphException error = StratagraphException.retryable(
                     "The metadata partition has no confirmed leader: of voters=%s, only %s responded. `cluster status` says what to do.%s"
                             .formatted(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stratagraph.protocol.cluster.MetadataProtocol.Grant;
 import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampResponse;
 import io.stratagraph.protocol.cluster.MetadataProtocol.Voter;
+import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.simulation.NetworkConditions;
 import io.stratagraph.simulation.SimulatedMessage;
@@ -17,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node a grants timestamps in term 5. Node c is recovering, so only the response of b can confirm them. */
 class TimestampClientTest {
@@ -83,8 +85,45 @@ class TimestampClientTest {
 
         replicas.getNode("b").resume();
 
+        // Node b confirms the rounds in order, so the first grant is accepted.
+        assertThat(replicas.simulation.await(timestamp)).isEqualTo(1);
+        assertThat(lastTimestamp).isGreaterThan(1);
+        assertThat(client.hasLastRoundFailed()).isFalse();
+    }
+
+    @Test
+    void repeatsRoundsWhoseCallsAreLost() {
+        Cancellable loss = replicas.simulation
+                .getNetwork()
+                .addInterceptor(message -> message.getTarget().getName().equals("b"));
+        CompletableFuture<Long> timestamp =
+                Futures.callOnLoop(replicas.runtime.getLoop(), () -> client.getTimestampAbove(0));
+        replicas.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(client.hasLastRoundFailed()).isTrue();
+
+        loss.cancel();
+
         assertThat(replicas.simulation.await(timestamp)).isEqualTo(lastTimestamp);
         assertThat(client.hasLastRoundFailed()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {200, 600, 1200})
+    void acceptsResponsesThatArriveAfterTheTimeoutOfTheirRound(long latencyMillis) {
+        replicas.callAndWait(() -> client.getTimestampAbove(0));
+        replicas.simulation
+                .getNetwork()
+                .setConditions(NetworkConditions.RELIABLE.withLatency(
+                        Duration.ofMillis(latencyMillis), Duration.ofMillis(latencyMillis + 1)));
+
+        for (int count = 0; count < 3; count++) {
+            long earlierTimestamp = lastTimestamp;
+            CompletableFuture<Long> timestamp =
+                    Futures.callOnLoop(replicas.runtime.getLoop(), () -> client.getTimestampAbove(0));
+            replicas.simulation.runFor(Duration.ofMillis(2 * latencyMillis + 100));
+
+            assertThat(timestamp).isCompletedWithValueMatching(value -> value > earlierTimestamp);
+        }
     }
 
     @Test

@@ -51,12 +51,11 @@ final class ReadServer {
                             ? replica.getGroup().getTerm()
                             : 0L);
         });
-        rpc.register(RoutingMethods.REPORT_LEADER_TERM, (_, report) -> {
+        rpc.registerOneWay(RoutingMethods.REPORT_LEADER_TERM, (_, report) -> {
             PartitionReplica replica = host.findReplica(report.partition());
             if (replica != null) {
                 replica.getGroup().learnLeaderTerm(report.term());
             }
-            return CompletableFuture.completedFuture(null);
         });
     }
 
