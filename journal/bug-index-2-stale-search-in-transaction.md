@@ -21,4 +21,5 @@ Found by an independent model that tested that fix.
 - **Cause.** The stored search lacks A at both snapshots, so its results were equal. Searches by a unique value and edge scans had the same gap.
 - **Fix.** `WrittenElementComparison` reads such elements at the latest snapshot. A vertex is compared with the transaction's writes applied, an edge whole.
 - **Cost.** In `g.tx()`, each search reads again the stored elements whose written keys it tests and accepts.
+- **Regression.** The first version read all parallel edges once per changed edge, and overloaded a partition at 10,000. Each list is now read once.
 - **Test.** `WrittenElementSearchTest`.

@@ -2,16 +2,21 @@ package io.stratagraph.front.transaction;
 
 import io.stratagraph.front.read.Snapshot;
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.runtime.Futures;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * would differ. {@link SearchComparison} misses an element that matches only with the transaction's own writes.
  */
 final class WrittenElementComparison {
+    private static final int MAX_CONCURRENT_READ_COUNT = 512;
     private static final VertexQuery WHOLE_VERTEX = new VertexQuery(List.of(), List.of(), true, null);
 
     private final Snapshot snapshot;
@@ -77,17 +83,21 @@ final class WrittenElementComparison {
 
     /** Compares edges whole, like the scan for {@code labels} and {@code filters} does. */
     CompletableFuture<?> compareEdges(List<String> labels, List<PropertyFilter> filters) {
-        List<EdgeRecord> edges = state.writes().getEdgeChanges().stream()
+        Map<List<?>, Set<EdgeRecord>> edgesByPair = state.writes().getEdgeChanges().stream()
                 .filter(change -> labels.isEmpty() || labels.contains(change.key.label()))
                 .filter(change -> passesChangedKeys(change.stored, change.current, filters))
                 .map(change -> Objects.requireNonNull(change.stored))
-                .toList();
-        return edges.isEmpty()
+                .collect(Collectors.groupingBy(
+                        edge -> List.of(
+                                edge.key().outVertex(),
+                                edge.key().label(),
+                                edge.key().inVertex()),
+                        LinkedHashMap::new,
+                        Collectors.toSet()));
+        return edgesByPair.isEmpty()
                 ? CompletableFuture.completedFuture(null)
                 : snapshot.openLatest()
-                        .thenCompose(latest -> Futures.collectAll(edges.stream()
-                                .map(edge -> compareEdge(latest, edge))
-                                .toList()));
+                        .thenCompose(latest -> compareEdgeGroups(latest, List.copyOf(edgesByPair.values())));
     }
 
     /** Returns whether {@code filters} test a changed key, and {@code current} passes all that do. */
@@ -104,12 +114,25 @@ final class WrittenElementComparison {
         return !affectedFilters.isEmpty() && affectedFilters.stream().allMatch(filter -> filter.test(current));
     }
 
-    private static CompletableFuture<Void> compareEdge(Snapshot latest, EdgeRecord stored) {
-        return latest.readEdges(List.of(stored.key().outVertex()), EdgeOverlay.createParallelEdgeQuery(stored.key()))
+    /** Reads the list of each group of parallel edges once, and {@link #MAX_CONCURRENT_READ_COUNT} lists at a time. */
+    private static CompletableFuture<?> compareEdgeGroups(Snapshot latest, List<Set<EdgeRecord>> groups) {
+        int count = Math.min(groups.size(), MAX_CONCURRENT_READ_COUNT);
+        return count == 0
+                ? CompletableFuture.completedFuture(null)
+                : Futures.collectAll(groups.subList(0, count).stream()
+                                .map(group -> compareParallelEdges(latest, group))
+                                .toList())
+                        .thenCompose(_ -> compareEdgeGroups(latest, groups.subList(count, groups.size())));
+    }
+
+    private static CompletableFuture<Void> compareParallelEdges(Snapshot latest, Set<EdgeRecord> stored) {
+        EdgeKey key = stored.iterator().next().key();
+        return latest.readEdges(List.of(key.outVertex()), EdgeOverlay.createParallelEdgeQuery(key))
                 .thenCompose(pages -> pages.getFirst()
-                        .mapPages(edges -> edges.stream().filter(stored::equals).toList())
-                        .collectItems(1))
-                .thenAccept(equalEdges -> requireUnchanged(!equalEdges.isEmpty()));
+                        .mapPages(
+                                edges -> edges.stream().filter(stored::contains).toList())
+                        .collectItems(stored.size()))
+                .thenAccept(equalEdges -> requireUnchanged(equalEdges.size() == stored.size()));
     }
 
     private static void requireUnchanged(boolean isUnchanged) {

@@ -16,6 +16,7 @@ import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexType;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -83,6 +84,23 @@ class WrittenElementSearchTest {
         assertThat(findEdges(transaction)).hasSize(enters ? 0 : 1);
         front.write(other -> other.updateEdge(edge, Map.of(KEY, enters ? "flagged" : "open")));
 
+        assertThatThrownBy(() -> findEdges(transaction)).hasMessageContaining(CHANGED_RESULT);
+    }
+
+    @Test
+    void readsWrittenParallelEdgesOnce() {
+        front.addVertices(1, _ -> "open");
+        List<EdgeRecord> edges = LongStream.rangeClosed(1, 100)
+                .mapToObj(id -> new EdgeRecord(
+                        new EdgeKey(VERTEX, LABEL, VERTEX, ElementId.of(id), false), Map.of(KEY, "open")))
+                .toList();
+        front.write(other -> edges.forEach(other::addEdge));
+        GraphTransaction transaction = front.beginTransaction();
+        edges.forEach(edge -> transaction.updateEdge(edge, Map.of(KEY, "open", "analyst", "ann")));
+
+        assertThat(findEdges(transaction)).isEmpty();
+        assertThat(transaction.getCounters().getRoundTripCount()).isLessThan(edges.size() / 2);
+        front.write(other -> other.updateEdge(edges.getLast(), Map.of(KEY, "flagged")));
         assertThatThrownBy(() -> findEdges(transaction)).hasMessageContaining(CHANGED_RESULT);
     }
 
