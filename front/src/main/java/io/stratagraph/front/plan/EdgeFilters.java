@@ -26,7 +26,7 @@ public record EdgeFilters(List<PlanNode> nodes, boolean isAggregated) implements
                 nodes.add(steps.get(index));
             }
         }
-        while (!nodes.isEmpty() && !(nodes.getLast() instanceof PlanNode.Filter)) {
+        while (!nodes.isEmpty() && !mayReject(nodes.getLast())) {
             nodes.removeLast();
         }
         return new EdgeFilters(
@@ -34,6 +34,11 @@ public record EdgeFilters(List<PlanNode> nodes, boolean isAggregated) implements
                 index < steps.size()
                         && steps.get(index) instanceof PlanNode.Reduce reduce
                         && reduce.reduction() != Reduction.FOLD);
+    }
+
+    /** {@code values(key)} has no result for an element without that key. */
+    private static boolean mayReject(PlanNode node) {
+        return node instanceof PlanNode.Filter || node instanceof PlanNode.ReadProperties;
     }
 
     private static boolean isEvaluable(PlanNode node) {

@@ -13,6 +13,7 @@ import io.stratagraph.model.query.AdjacencyPage;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.Disjunction;
 import io.stratagraph.model.query.NumberSummary;
+import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -147,6 +149,35 @@ public final class GraphReader {
 
     /** Returns the summary at each vertex of the {@linkplain AdjacencyQuery#getSummarizedKey summarized key} of {@code query}. */
     public CompletableFuture<List<NumberSummary>> summarizeEdges(List<ElementId> ids, AdjacencyQuery query) {
+        ReadSet readSet = reads;
+        if (readSet == null || !hasSnapshotIsolation()) {
+            return readSummaries(ids, query);
+        }
+        // A summary without values may be the look-up of an upsert, like a count of 0 edges with that key.
+        AdjacencyQuery edgesWithKey = new AdjacencyQuery(
+                query.direction(),
+                query.labels(),
+                query.neighbor(),
+                Stream.concat(
+                                Stream.of(PropertyFilter.of(
+                                        Objects.requireNonNull(query.getSummarizedKey()), Operator.EXISTS, true)),
+                                query.filters().stream())
+                        .toList(),
+                null,
+                AdjacencyQuery.NO_LIMIT,
+                query.output(),
+                query.propertyKeys());
+        return readSummaries(ids, query).thenApply(summaries -> {
+            for (int index = 0; index < ids.size(); index++) {
+                if (summaries.get(index).isUniform() && summaries.get(index).getMin() == null) {
+                    readSet.addListRead(ids.get(index), edgesWithKey, EdgeTest.NONE, null, true, List.of());
+                }
+            }
+            return summaries;
+        });
+    }
+
+    private CompletableFuture<List<NumberSummary>> readSummaries(List<ElementId> ids, AdjacencyQuery query) {
         if (state == null || state.writes().isEmpty()) {
             registerAdjacency(ids, query);
             return snapshot.readAdjacency(ids, query, page -> List.of(Objects.requireNonNull(page.summary())))

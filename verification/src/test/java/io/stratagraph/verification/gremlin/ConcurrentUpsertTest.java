@@ -188,12 +188,17 @@ class ConcurrentUpsertTest {
             outE('paid').order().by('amount').limit(10)                                | false | true
             RECENT.where(values('reference').is('r1'))                                 | false | false
             RECENT.values('reference').is(startingWith('r')).count()                   | false | false
+            RECENT.values('reference').count()                                         | false | false
+            NEWEST.values('amount').sum()                                              | false | false
+            RECENT.values('amount').sum()                                              | false | false
+            not(NEWEST.values('reference'))                                            | false | false
             NEWEST.inV().has('kind', containing('payee'))                              | false | true
             NEWEST.inV().hasId(neq('a'))                                               | false | true
             RECENT.where(inV().hasLabel('payee')).count()                              | false | true
             RECENT.has('reference', regex('^r'))                                       | false | true
             RECENT.values('time').fold().any(gt(1))                                    | false | true
-            NEWEST.values('reference')                                                 | false | true
+            NEWEST.values('reference')                                                 | false | false
+            NEWEST.values('time')                                                      | false | true
             NEWEST.groupCount().by('reference').select('r1')                           | false | true
             map(NEWEST.fold()).unfold().has('reference', 'r1')                         | false | true
             local(NEWEST).has('reference', 'r1')                                       | false | true

@@ -70,13 +70,20 @@ class SnapshotEdgeCheckTest {
         assertThat(commitTwoUpserts("has('reference', 'r')", 1)).containsExactly(true, false);
     }
 
+    @Test
+    void refusesTheSecondUpsertWhoseWindowHasNoValueOfTheKey() {
+        runner.commitWrites(transaction -> transaction.addEdge(ScriptRunner.createEdge(2, 0, 4)));
+
+        assertThat(commitTwoUpserts("values('reference')", 2)).containsExactly(true, false);
+    }
+
     /** The test is in the client, and the payers differ. The server gets the same requests as from two checks of recent payments. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void refusesTheSecondUpsertWhoseClientTestsTheWindow() {
         runner.commitWrites(transaction -> transaction.addEdge(ScriptRunner.createEdge(2, 0, 4)));
 
-        assertThat(commitTwoUpserts("values('reference')", 2)).containsExactly(true, false);
+        assertThat(commitTwoUpserts("valueMap()", 2)).containsExactly(true, false);
     }
 
     private List<Boolean> commitTwoUpserts(String test, long secondPayerId) {
