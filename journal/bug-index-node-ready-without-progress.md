@@ -16,7 +16,8 @@ and a backlog at which a node is not ready; it used to be silent below 100,000 u
 - Once, a node with a frozen disk failed all searches while the status listed nothing. That run was not reproduced. Reads that hang while pulls
   succeed give this result in the simulator, and are now reported. A healthy second replica serves every search meanwhile. A disk that blocks
   reads was noticed only when a search read it. Now each heartbeat starts a direct read of one small file of the store, and the node is not ready once that has
-  taken 10 s. A read of a key would come from a cache. A file system without direct I/O is not probed.
+  taken 10 s. A read of a key would come from a cache. A file system without direct I/O is not probed. The first version read into a heap buffer, for which the JDK leaked
+  68 KiB of native memory per probe, as another independent model found; the buffer is now direct (`RocksStoreTest`).
 - Heavy text writes left a healthy replica over a million updates behind. It was not stalled. With only the C1 compiler and a load average of 140
   on 32 cores, clients wrote 105,000 postings/s. The replica applied 45,000/s during the writes and 110,000/s after them, and served again after
   32 s. The index tier does not slow writers, so that is unchanged; the manual states it.

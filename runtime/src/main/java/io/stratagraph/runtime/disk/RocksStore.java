@@ -41,6 +41,10 @@ public final class RocksStore implements KeyValueStore {
     /** Direct I/O needs a multiple of the file system's block size. */
     private static final int PROBE_BYTES = 64 << 10;
 
+    /** For direct I/O into a heap buffer, JDK 25 leaks a temporary one. All probes share this, since its content is never used. */
+    private static final ByteBuffer PROBE_BUFFER =
+            ByteBuffer.allocateDirect(2 * PROBE_BYTES).alignedSlice(PROBE_BYTES);
+
     private static final long OVERLOAD_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final Path directory;
@@ -141,12 +145,16 @@ public final class RocksStore implements KeyValueStore {
         return context.runBlocking(() -> {
             try (FileChannel file =
                     FileChannel.open(directory.resolve("CURRENT"), StandardOpenOption.READ, getDirectOption())) {
-                file.read(ByteBuffer.allocate(PROBE_BYTES), 0);
+                file.read(getProbeBuffer(), 0);
             } catch (IOException | UnsupportedOperationException | ReflectiveOperationException e) {
                 LOG.debug("Cannot probe directory={} with direct I/O: {}", directory, e.getMessage());
             }
             return null;
         });
+    }
+
+    static ByteBuffer getProbeBuffer() {
+        return PROBE_BUFFER.slice(0, PROBE_BYTES);
     }
 
     /** The compiler warns of any direct reference to the module {@code jdk.unsupported}, which a runtime may also lack. */

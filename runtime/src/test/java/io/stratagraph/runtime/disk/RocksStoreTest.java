@@ -89,6 +89,13 @@ class RocksStoreTest {
         }
     }
 
+    /** Any other buffer makes the JDK allocate native memory for each probe. */
+    @Test
+    void probesTheDiskWithAnAlignedDirectBuffer() {
+        assertThat(RocksStore.getProbeBuffer().isDirect()).isTrue();
+        assertThat(RocksStore.getProbeBuffer().alignmentOffset(0, 4096)).isZero();
+    }
+
     private static void damageTableFile(Path directory) throws IOException {
         try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*.sst")) {
             Path file = files.iterator().next();
