@@ -33,7 +33,6 @@ class KnownCommandIssuesTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void mergesSacksOnceAcrossTheAdditionOfAVertex() {
         String script = "g.withSack(1, sum).V('a').out().out().barrier().addV().V('a').barrier().sack()";
 
