@@ -5,6 +5,7 @@
   0.2.0 took 0.04 to 0.3 s. The results were right.
 - **Cause:** The [fix for skipped errors](bug-known-W6-error-of-pruned-pair.md) tested every pair for which it could not rule out an error.
 - **Fix:** `PairCondition` also rules out errors for absent operands, and for chains of `select()`, `project()`, `math()` and `where()`.
+  After another tester's timeouts, that includes a filter within the chain, and a `by()` that combines both edges.
 - **Failed attempt:** A limit of 100,000 such tests per query restored the speed, but skipped errors past it.
 - **Cost:** A divisor that depends on both edges, as in `(q - p) / (q + p)`, and an alternative of `or()` that would fail if it ran, take one test per pair.
 - **Test:** `ExecutorWorkTest.boundsTheSearchForErrorsBeforeDedup` and `testsEachPairOnceIfAConditionMayFail` bound the work units.

@@ -5,6 +5,7 @@ import io.stratagraph.front.plan.PlanNode;
 import io.stratagraph.front.plan.PlanNode.Combine;
 import io.stratagraph.front.plan.PlanNode.Detach;
 import io.stratagraph.front.plan.PlanNode.Exists;
+import io.stratagraph.front.plan.PlanNode.Filter;
 import io.stratagraph.front.plan.PlanNode.ReadProperties;
 import io.stratagraph.front.plan.PlanNode.Select;
 import io.stratagraph.front.plan.PlanNode.Test;
@@ -95,8 +96,16 @@ final class PairCondition {
                 && addExpression(List.of(node), terms);
     }
 
-    /** Adds steps without a filter between them as one term, unless one of them divides by a number that depends on two values. */
+    /** Adds steps as terms, unless one of them divides by a number that depends on two values. */
     private boolean addChain(List<PlanNode> plan) {
+        for (int index = 0; index < plan.size(); index++) {
+            List<PlanNode> rest = plan.subList(index + 1, plan.size());
+            if ((plan.get(index) instanceof Test || plan.get(index) instanceof Where) && !hasOnlyTests(rest)) {
+                // The filter would hide the errors of the later steps, so their term omits it.
+                return addChain(plan.subList(0, index + 1))
+                        && addChain(Plans.concatenate(plan.subList(0, index), rest));
+            }
+        }
         boolean hasCombined = false;
         boolean hasComputed = false;
         for (int index = 0; !hasOnlyTests(plan.subList(index, plan.size())); index++) {
@@ -110,12 +119,17 @@ final class PairCondition {
                 case Where where when isLast -> where.test();
                 default -> null;
             };
+            hasComputed |= !hasCombined && !node.children().stream().allMatch(PairCondition::readsOneValue);
             if (combiner == null || combiner.mayFailForCombination() || (hasComputed && combiner.mayFailForNumbers())) {
                 return false;
             }
             for (List<PlanNode> child : node.children()) {
-                if (!(hasCombined ? child.stream().allMatch(PairCondition::isSelection) : readsOneValue(child))
-                        || !addExpression(Plans.concatenate(plan.subList(0, index), child), operands)) {
+                List<PlanNode> operand = Plans.concatenate(plan.subList(0, index), child);
+                boolean isSeparableChild = hasCombined
+                        ? child.stream().allMatch(PairCondition::isSelection)
+                        : readsOneValue(child)
+                                || (!Plans.containsNode(child, Filter.class::isInstance) && addChain(operand));
+                if (!isSeparableChild || !addExpression(operand, operands)) {
                     return false;
                 }
             }

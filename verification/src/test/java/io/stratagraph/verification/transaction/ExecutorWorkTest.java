@@ -142,6 +142,9 @@ class ExecutorWorkTest {
                 "filter(project('a', 'b').by('time').by(select('p').values('time')).where('a', gt('b')))",
                 "filter(project('a', 'b').by('time').by(select('p').values('time')).math('(a - b) / a').is(gt(0)))",
                 "filter(values('time').math('_ - p').by().by('time').is(gt(0)))",
+                "as('q').filter(math('q - p').by('time').is(gt(0)).math('_ / 1000').is(lt(900)))",
+                "filter(project('d').by(math('_ - p').by('time')).select('d').is(gt(0)))",
+                "filter(project('a', 'b').by('time').by(select('p').values('time')).where('a', gt('b')).select('a'))",
                 "as('q').filter(math('q - p').by('time').math('abs(_)').is(gt(0)))"
             })
     void boundsTheSearchForErrorsBeforeDedup(String condition) {
@@ -181,6 +184,10 @@ class ExecutorWorkTest {
             strings = {
                 "where(math('1 / (_ - p)').by('time').is(neq(0)))",
                 "where(math('_ - p').by('time').math('1 / _').is(neq(0)))",
+                "where(math('_ - p').by('time').is(gte(0)).math('1 / _').is(neq(0)))",
+                "where(project('d').by(math('_ - p').by('time')).select('d').math('1 / _').is(neq(0)))",
+                "where(math('1 / _').by(math('_ - p').by('time')).is(neq(0)))",
+                "where(project('a', 'b').by('time').by(select('p').values('time')).where('a', gte('b')).math('a / (b - 700)'))",
                 "where(values('time').math('1 / (p - 700)').by('time').is(neq(0)))",
                 "where(project('a', 'b').by('time').by(select('p').values('time')).math('a / (b - 700)').is(neq(0)))",
                 "or(where(neq('p')).by('time'), math('1 / (_ - 700)').by('time'))",
