@@ -392,3 +392,14 @@ fallback, and the "fast path" is what the executor replaced.
 | [deposed-leader-holds-requests](bug-deposed-leader-holds-requests.md) | A cut-off leader held requests after its successor led |
 | [timestamps-serial-after-latency-rise](bug-timestamps-serial-after-latency-rise.md) | Timestamp rounds stayed serial after the links' latency had risen |
 | [running-node-expels-restored-nodes](bug-running-node-expels-restored-nodes.md) | A running front server stopped storage nodes whose disks had returned to earlier copies |
+| [concurrent-wide-unions-all-time-out](bug-concurrent-wide-unions-all-time-out.md) | Twenty wide unions on the fallback could all time out |
+| [dotnet-decimals-and-sets](bug-dotnet-decimals-and-sets.md) | The .NET driver's decimals were stored as other numbers, and its sets were compared whole |
+| [dotnet-unreadable-results](bug-dotnet-unreadable-results.md) | A result that the .NET driver cannot read failed other requests |
+| [dotnet-write-overtaken-by-rollback](bug-dotnet-write-overtaken-by-rollback.md) | A write of .NET committed although its rollback had succeeded |
+| [emit-after-labeled-loop](bug-emit-after-labeled-loop.md) | The executor gave `emit()` after a labeled loop to the next loop |
+| [fault-runner-heap](bug-fault-runner-heap.md) | The fault runner ran out of heap in a long round |
+| [labeled-null](bug-labeled-null.md) | A labeled null fails on the fallback |
+| [resend-across-upgrade](bug-resend-across-upgrade.md) | A resend across the upgrade from 0.2.0 was refused as a different write |
+| [starting-node-loses-last-listed-voter](bug-starting-node-loses-last-listed-voter.md) | A starting node never joined after the last node of its `--metadata` list was lost |
+| [undecided-search-holds-pending-postings](bug-undecided-search-holds-pending-postings.md) | An undecided search kept resolved writes among an index replica's candidates |
+| [word-search-blocks-storage-loop](bug-word-search-blocks-storage-loop.md) | Word searches in a write blocked storage loops for seconds |
