@@ -20,5 +20,8 @@ are unfolded the same way.
 `inject(rows).unfold().mergeV()` stored an empty map for a `Set`. `LiteralFlow` follows the rows through labels and `select()` to merges and `property()`. An empty map for `onCreate` or
 `onMatch` stays allowed, since correct programs send one.
 
+A fifth model passed that check with steps that `LiteralFlow` does not follow, such as `map()` and `aggregate()`. If it loses track of a merge's match, the request is now refused
+when the key of an empty map is selected before or in that merge.
+
 **Test.** `JavaScriptSetCheckTest`, `TransactionSessionTest.refusesTheMapsThatJavaScriptSendsForASetOrALong`, and `DriverArgumentCheckTest`.
 `KnownDriverIssuesTest.refusesASetOfJavaScriptThatIsUnfoldedFromARow` is expected to fail.

@@ -99,7 +99,8 @@ final class JavaScriptSetCheck {
 
     private void checkFlow(Bytecode traversal) {
         LiteralFlow flow = new LiteralFlow(traversal);
-        if (flow.mergeCriteria.stream().anyMatch(suspectedMap::equals)) {
+        if (flow.mergeCriteria.stream().anyMatch(suspectedMap::equals)
+                || flow.possibleCriteriaKeys.stream().anyMatch(keysOfSuspectedMaps::contains)) {
             throw createRefusal();
         }
         checkValue(flow.propertyValues, true);

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,14 @@ final class LiteralFlow {
     /** The values that are compared with a property, or stored as one. */
     final Set<@Nullable Object> propertyValues = Collections.newSetFromMap(new IdentityHashMap<>());
 
+    /** The keys that are selected before or in a merge whose match is computed by steps that are not followed. */
+    final Set<String> possibleCriteriaKeys = new HashSet<>();
+
+    /** The keys selected so far, except in {@code onCreate} or {@code onMatch}, or only to be unfolded. */
+    private final Set<String> selectedKeys = new HashSet<>();
+
+    private int mergeOptionDepth;
+
     private final Map<@Nullable Object, List<@Nullable Object>> valuesByLabel = new HashMap<>();
     private long visitCount;
 
@@ -63,7 +72,9 @@ final class LiteralFlow {
     private List<@Nullable Object> followTraversal(Bytecode traversal, List<@Nullable Object> input) {
         List<@Nullable Object> values = input;
         String previousOperator = "";
-        for (Bytecode.Instruction step : traversal.getStepInstructions()) {
+        List<Bytecode.Instruction> steps = traversal.getStepInstructions();
+        for (int index = 0; index < steps.size(); index++) {
+            Bytecode.Instruction step = steps.get(index);
             if (visitCount > MAX_VISIT_COUNT) {
                 return List.of();
             }
@@ -72,6 +83,12 @@ final class LiteralFlow {
             String operator = step.getOperator().equals("by") && previousOperator.equals("select")
                     ? "select"
                     : step.getOperator();
+            if (operator.equals("select")
+                    && mergeOptionDepth == 0
+                    && (index + 1 == steps.size()
+                            || !steps.get(index + 1).getOperator().equals("unfold"))) {
+                arguments.stream().filter(String.class::isInstance).forEach(key -> selectedKeys.add((String) key));
+            }
             values = followStep(operator, arguments, values);
             visitCount += values.size();
             previousOperator = step.getOperator();
@@ -83,17 +100,24 @@ final class LiteralFlow {
             String operator, List<@Nullable Object> arguments, List<@Nullable Object> input) {
         List<@Nullable Object> childResults = new ArrayList<>();
         boolean isMerge = operator.equals("mergeV") || operator.equals("mergeE");
+        boolean isMergeOption =
+                operator.equals("option") && !arguments.isEmpty() && arguments.getFirst() instanceof Merge;
+        mergeOptionDepth += isMergeOption ? 1 : 0;
         for (Object argument : arguments) {
             if (argument instanceof Bytecode child) {
                 childResults.addAll(
                         followTraversal(child, isMerge || PARENT_STEPS.contains(operator) ? input : List.of()));
             }
         }
+        mergeOptionDepth -= isMergeOption ? 1 : 0;
         if (isMerge) {
             List<@Nullable Object> criteria = arguments.isEmpty() ? input : childResults;
+            if (criteria.isEmpty() && (arguments.isEmpty() || arguments.getFirst() instanceof Bytecode)) {
+                possibleCriteriaKeys.addAll(selectedKeys);
+            }
             mergeCriteria.addAll(criteria);
             propertyValues.addAll(selectValues(Column.values, criteria));
-        } else if (operator.equals("option") && !arguments.isEmpty() && arguments.getFirst() instanceof Merge) {
+        } else if (isMergeOption) {
             propertyValues.addAll(selectValues(Column.values, childResults));
         } else if (operator.equals("property")) {
             propertyValues.addAll(childResults);

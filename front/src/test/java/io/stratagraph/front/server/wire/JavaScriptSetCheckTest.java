@@ -31,6 +31,13 @@ class JavaScriptSetCheckTest {
                 "g.inject(rows).unfold().sideEffect(mergeV())",
                 "g.inject(rows).unfold().as('r').mergeV(select('whole')).option(onCreate, select('r').select('partial'))",
                 "g.inject(rows).unfold().as('r').addV().as('v').sideEffect(select('r').unfold().as('kv').select('v').property(select('kv').by(keys), select('kv').by(values)))",
+                "g.inject(rows).unfold().as('r').mergeV(select('r').by(select('lost')))",
+                "g.inject(rows).unfold().as('r').map(select('lost')).mergeV()",
+                "g.inject(rows).unfold().as('r').mergeV(local(select('lost')))",
+                "g.inject(rows).unfold().as('r').and(select('whole')).mergeV(select('lost'))",
+                "g.inject(rows).unfold().as('r').choose(constant(1)).option(1, mergeV(select('lost')))",
+                "g.inject(rows).unfold().as('r').mergeV(select(last, 'r').select('lost'))",
+                "g.inject(rows).unfold().as('r').aggregate('all').mergeV(select('lost'))",
                 "g.addV().property('tags', constant(lost))"
             })
     void refusesAnEmptyMapThatReachesAMergeOrAProperty(String script) {
@@ -47,6 +54,9 @@ class JavaScriptSetCheckTest {
                 "g.inject(rows).unfold().project('name').by(select('whole').select('name')).mergeV()",
                 "g.inject(rows).unfold().as('r').addV().as('v').sideEffect(select('r').select('whole').unfold().as('kv').select('v').property(select('kv').by(keys), select('kv').by(values)))",
                 "g.inject(rows).unfold().as('r').addV().property('key', select('r').unfold().limit(1).select(keys))",
+                "g.inject(rows).unfold().as('r').mergeV(local(select('whole'))).option(onMatch, select('r').select('lost')).mergeV(select('r').by(select('whole')))",
+                "g.inject(rows).unfold().as('r').mergeV(local(select('whole'))).select('r').select('lost')",
+                "g.inject(rows).unfold().as('r').sideEffect(select('lost').unfold()).mergeV(local(select('whole')))",
                 "g.inject(rows).count().iterate(); g.inject(wholeRows).unfold().mergeV()",
                 "g.inject(rows).unfold().constant([name: 'a']).mergeV()"
             })
