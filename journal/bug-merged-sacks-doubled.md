@@ -20,3 +20,14 @@
 - **Cost:** If two copies have each merged with other traversers before they meet, no operator can separate the sums, and the request is refused. A merge takes
   time for each split that its sack derives from.
 - **Test:** The same cases, and `QuerySemanticsTest.refusesToMergeSacksThatOverlapPartly`.
+
+## Emitting loops and `local()`
+
+- **Found by:** an independent model that tested the fix above.
+- **How it showed:** `withSack(1,sum).V(a,a).barrier().repeat(addE('z').to(V(b)).outV()).emit().times(2).barrier().sack()` returned 4, 4, 4, 2. With or after a
+  write, `local()` gave other sacks than TinkerGraph and than `local(identity())`.
+- **Cause:** TinkerPop's `merge` replaces the null tags of its argument by an empty set, and `equals` tells the two apart. The second copy merged in the loop's
+  buffer and was then emitted, unequal to the first. `local()` splits a bulk without marks, but the planner marked the copies first if there was a write.
+- **Fix:** The buffers of an emitting loop merge a clone of a marked copy. `local()` gets no split of ours, and its input loses its marks.
+- **Cost:** After `local(addV())`, a merge counts the sack per copy, as on TinkerGraph. Traversers without marks keep TinkerPop's comparison of tags.
+- **Test:** `QuerySemanticsTest`, cases "The copies of a merged traverser" and "local() splits a merged traverser".

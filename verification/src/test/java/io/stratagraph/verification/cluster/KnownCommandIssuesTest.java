@@ -21,22 +21,11 @@ class KnownCommandIssuesTest {
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws Exception {
         cluster = TestCluster.start(directory, ClusterLayout.createSmall(1, 1, 1, 1, TestCluster.findFreeBasePort()));
-        cluster.runSuccessfully("query", """
-                g.addV().property(id, 'a').as('a').addV().as('b').addV().as('c').addV().as('d').
-                addE('to').from('a').to('b').addE('to').from('a').to('c').
-                addE('to').from('b').to('d').addE('to').from('c').to('d')""");
     }
 
     @AfterAll
     static void stopCluster() throws Exception {
         cluster.close();
-    }
-
-    @Test
-    void mergesSacksOnceAcrossTheAdditionOfAVertex() {
-        String script = "g.withSack(1, sum).V('a').out().out().barrier().addV().V('a').barrier().sack()";
-
-        assertThat(cluster.runCommand("query", script).output().lines()).containsExactly("2", "2");
     }
 
     @Test

@@ -12,6 +12,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.TraversalSideEffects;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
+import org.apache.tinkerpop.gremlin.process.traversal.step.branch.RepeatStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.LambdaCollectingBarrierStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.SackStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.ScalarMapStep;
@@ -46,6 +47,17 @@ final class SackRewriter {
         return true;
     }
 
+    /** Gives each emitting loop of {@code root} input buffers of type {@link LoopBuffer}. It must follow every edit of the steps. */
+    static void replaceLoopBuffers(Traversal.Admin<?, ?> root) {
+        Steps.forEachStep(root, step -> {
+            if (step instanceof RepeatStep<?> loop && loop.getEmitTraversal() != null) {
+                Steps.replaceInputBuffer(loop, new LoopBuffer<>());
+                loop.getGlobalChildren()
+                        .forEach(body -> Steps.replaceInputBuffer(body.getStartStep(), new LoopBuffer<>()));
+            }
+        });
+    }
+
     @SuppressWarnings("unchecked")
     private static void rewriteStep(Step<?, ?> step) {
         switch (step) {
@@ -67,6 +79,19 @@ final class SackRewriter {
                         unmark.andThen(((LambdaCollectingBarrierStep<Object>) barrier).getBarrierConsumer()));
             }
             default -> {}
+        }
+    }
+
+    /**
+     * A merge changes the tags of its argument from null to an empty set, which makes it unequal to other traversers. A loop emits a
+     * traverser after it has buffered it, so this buffer merges a clone.
+     */
+    @SuppressWarnings("serial")
+    private static final class LoopBuffer<S> extends TraverserSet<S> {
+        @Override
+        public boolean add(Traverser.Admin<S> traverser) {
+            boolean mergesCopy = traverser.sack() instanceof CopiedSack && contains(traverser);
+            return super.add(mergesCopy ? traverser.split() : traverser);
         }
     }
 

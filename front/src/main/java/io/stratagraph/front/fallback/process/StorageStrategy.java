@@ -84,6 +84,9 @@ public final class StorageStrategy extends AbstractTraversalStrategy<TraversalSt
         ValueSemantics.correctSteps(root);
         GroupSideEffects.installInto(root);
         TraversalHelper.applyTraversalRecursively(SequenceRewriter::rewriteSteps, root);
+        if (marksSacks) {
+            SackRewriter.replaceLoopBuffers(root);
+        }
     }
 
     private static boolean emitsProperties(Step<?, ?> step) {

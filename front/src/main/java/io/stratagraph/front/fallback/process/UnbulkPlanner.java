@@ -118,6 +118,13 @@ final class UnbulkPlanner {
     private void splitForOneStep(Step<?, ?> step, boolean marksSacks) {
         Traversal.Admin<?, ?> traversal = step.getTraversal();
         int index = Steps.findIndex(step);
+        if (step instanceof LocalStep) {
+            // local() itself splits a bulk, and TinkerPop counts the sack of each of those copies.
+            if (marksSacks) {
+                traversal.addStep(index, new UnmarkSackStep<>(traversal));
+            }
+            return;
+        }
         boolean hasGlobalChildren = step instanceof TraversalParent parent
                 && !parent.getGlobalChildren().isEmpty();
         boolean needsCopies = hasGlobalChildren
