@@ -28,3 +28,19 @@ printed no remedy while a node was down.
 **Rejected.** Treating the missing records as trimmed. The node would serve the damaged replica, which would then be the majority.
 
 **Test.** `ReplicaReportFormatTest`.
+
+## Every node lacks intent records (open)
+
+Argued by the same model, and reproduced by deleting the records from the stores.
+
+**Symptom.** Each node exits at its restart, as it does with release 0.2.0, so none reaches the finalization that `graph repair --accept-data-loss`
+needs. The exit message said to empty the directory, which on every node would have lost the intact partitions too.
+
+**Changed.** That message now says to take a backup and to move the directory aside. Those for a damaged log, file or disk say to keep a copy.
+`graph verify` advises a backup before any restart.
+
+**Not fixed.** A restore is the only remedy once all nodes have exited. A starting node does not know whether its peers are intact, and the missing record is
+its only evidence that vertices may be missing too. If it treated the records as trimmed, it would serve wrong results where a refill loses nothing.
+What remains to try is a start with the operator's consent, or one that leaves out only the damaged replica. Neither was built.
+
+**Test.** `MissingIntentRecordsTest`, whose second test is expected to fail.

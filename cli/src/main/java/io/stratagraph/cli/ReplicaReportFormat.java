@@ -72,7 +72,7 @@ final class ReplicaReportFormat {
     private static String formatRemedy(List<String> nodesToRefill) {
         return switch (nodesToRefill.size()) {
             case 0 ->
-                "Empty no data directory: a damaged node may have the only intact replica of a partition. Run `graph repair --accept-data-loss`, which keeps the replica of each partition with the most records, or restore a backup into a new cluster.";
+                "Empty no data directory: a damaged node may have the only intact replica of a partition. Take a backup before you restart a storage node, because a damaged one may not start again. Run `graph repair --accept-data-loss`, which keeps the replica of each partition with the most records, or restore a backup into a new cluster.";
             case 1 ->
                 "Restart node=%s with an empty data directory, and verify again when it is ready."
                         .formatted(nodesToRefill.getFirst());

@@ -25,7 +25,7 @@ final class RecordFile<T> {
     /** Returns the value, if the file exists. A damaged file takes the node out of service. */
     Optional<T> readValue() {
         return readValue(() -> failNode(
-                "file=%s is corrupt: its checksum is wrong. Empty the data directory; the node then rebuilds it."
+                "file=%s is corrupt: its checksum is wrong. Empty the data directory; the node then rebuilds it. On a storage node, copy the directory elsewhere first: it may hold the last intact replica of a partition."
                         .formatted(name)));
     }
 

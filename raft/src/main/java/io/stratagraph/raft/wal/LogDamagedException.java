@@ -6,7 +6,7 @@ public final class LogDamagedException extends RuntimeException {
 
     LogDamagedException(String fileName, String problem) {
         super(
-                "Write-ahead log file %s %s. Empty the node's data directory and restart it: it copies its replicas from the other nodes."
+                "Write-ahead log file %s %s. Empty the node's data directory and restart it: it copies its replicas from the other nodes. Copy the directory elsewhere first: it may hold the last intact replica of a partition."
                         .formatted(fileName, problem));
     }
 }

@@ -24,7 +24,7 @@ public interface DiskContext {
     /** Takes a stateful node out of service, and returns the exception for the caller to throw. */
     default UncheckedIOException reportError(String operation, Path path, Exception cause) {
         String message = ("Cannot %s %s: %s. If the disk is full, free some space and restart the node; if it is"
-                        + " damaged, restart the node with an empty data directory")
+                        + " damaged, restart the node with an empty data directory. Keep the old one: it may hold the last intact replica of a partition")
                 .formatted(operation, path, cause);
         if (isStateful()) {
             failNode(message, cause);

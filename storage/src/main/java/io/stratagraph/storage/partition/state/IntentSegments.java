@@ -115,7 +115,7 @@ record IntentSegments(PartitionKeys keys, KeyValueStore store) {
 
     IllegalStateException createMissingRecordError(long position, long trimmedPosition) {
         return new IllegalStateException(
-                "The intent record at position=%d of partition=%d is missing, with trimmedPosition=%d. The replica is damaged: restart the node with an empty data directory, and then run `graph verify`. If this recurs, the leader that sends the replica is damaged too: run `graph verify` while this node is down, and follow its remedy"
+                "The intent record at position=%d of partition=%d is missing, with trimmedPosition=%d. The replica is damaged. Do not delete the data directory: it may hold the last intact replica of another partition. Restart no other storage node, and take a backup if the cluster still serves. Then move the directory aside, restart the node with an empty data directory, and run `graph verify`. If this recurs, the leader that sends the replica is damaged too: run `graph verify` while this node is down, and follow its remedy. If every storage node exits with this error, restore a backup into a new cluster"
                         .formatted(position, keys.partition(), trimmedPosition));
     }
 

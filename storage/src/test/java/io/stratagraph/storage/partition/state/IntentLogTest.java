@@ -74,7 +74,12 @@ class IntentLogTest {
     @Test
     void namesTheRemedyIfItsLastRecordIsMissing() {
         assertThatThrownBy(() -> openLog(0, 5))
-                .hasMessageContainingAll("position=5 of partition=3", "empty data directory", "graph verify");
+                .hasMessageContainingAll(
+                        "position=5 of partition=3",
+                        "Do not delete",
+                        "move the directory aside",
+                        "empty data directory",
+                        "graph verify");
     }
 
     private IntentLog openLog(long trimmedPosition, long end) {
