@@ -74,7 +74,7 @@ final class SearchSet {
         SearchWidener.widenToFit(lookups, partitionCount).stream()
                 .filter(lookup -> createsMatch(writes, lookup))
                 .forEach(validated::add);
-        return SearchWidener.widenToFit(validated, partitionCount);
+        return SearchWidener.mergeExactly(SearchWidener.widenToFit(validated, partitionCount));
     }
 
     private static boolean createsMatch(WriteSet writes, SearchCondition search) {

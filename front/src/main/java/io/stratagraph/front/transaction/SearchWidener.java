@@ -23,6 +23,9 @@ final class SearchWidener {
     /** A leader tests each pending write against each condition. */
     static final int MAX_CONDITION_COUNT = 64;
 
+    /** Each of a search's first filters costs one pass over all searches. */
+    private static final int MAX_MERGED_FILTER_COUNT = 4;
+
     private static final int MAX_TOTAL_BYTES = 4 << 20;
     private static final int MIN_PARTITION_BYTES = 16 << 10;
 
@@ -41,6 +44,58 @@ final class SearchWidener {
             widened = STEPS.get(index).apply(widened);
         }
         return widened;
+    }
+
+    /**
+     * Merges the searches that differ only in the operands of one {@code eq} or {@code within}. The result conflicts with the same writes,
+     * and a leader tests a written value against all operands in one step.
+     */
+    static List<SearchCondition> mergeExactly(List<SearchCondition> searches) {
+        List<SearchCondition> merged = searches;
+        int maxFilterCount = searches.stream()
+                .mapToInt(search -> search.filters().size())
+                .max()
+                .orElse(0);
+        for (int index = 0; index < Math.min(maxFilterCount, MAX_MERGED_FILTER_COUNT) && merged.size() > 1; index++) {
+            merged = mergeOperands(merged, index);
+        }
+        return merged;
+    }
+
+    private static List<SearchCondition> mergeOperands(List<SearchCondition> searches, int filterIndex) {
+        List<SearchCondition> merged = new ArrayList<>();
+        Map<SearchCondition, List<SearchCondition>> searchesByShape = new LinkedHashMap<>();
+        for (SearchCondition search : searches) {
+            List<ValuePredicate> predicates = filterIndex < search.filters().size()
+                    ? search.filters().get(filterIndex).predicates()
+                    : List.of();
+            if (predicates.size() == 1 && UniqueLookups.testsEquality(predicates.getFirst())) {
+                searchesByShape
+                        .computeIfAbsent(replaceOperands(search, filterIndex, List.of()), _ -> new ArrayList<>())
+                        .add(search);
+            } else {
+                merged.add(search);
+            }
+        }
+        for (List<SearchCondition> group : searchesByShape.values()) {
+            List<Object> operands = new ArrayList<>();
+            group.forEach(search -> operands.addAll(UniqueLookups.getOperands(
+                    search.filters().get(filterIndex).predicates().getFirst())));
+            merged.add(group.size() == 1 ? group.getFirst() : replaceOperands(group.getFirst(), filterIndex, operands));
+        }
+        return merged;
+    }
+
+    private static SearchCondition replaceOperands(SearchCondition search, int filterIndex, List<Object> operands) {
+        List<PropertyFilter> filters = new ArrayList<>(search.filters());
+        filters.set(filterIndex, PropertyFilter.of(filters.get(filterIndex).key(), Operator.WITHIN, operands));
+        return new SearchCondition(
+                search.findsEdges(),
+                search.labels(),
+                filters,
+                search.bound(),
+                search.termFilter(),
+                search.testsEveryKey());
     }
 
     private static boolean exceedsLimits(List<SearchCondition> searches, int maxBytes) {
