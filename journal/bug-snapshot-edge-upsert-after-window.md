@@ -12,7 +12,7 @@
 - **Second fix:** The detector missed a look-up in an earlier request of `g.tx()`, a computed value, and a test that is no equality. `WindowReads` now keeps
   every such read, and the commit evaluates the later steps on the added edge and its neighbor, on both paths. If they would have found it and found
   nothing else, the range is validated. If that is undecided, the pair of vertices is, which stops an equal request without starving a busy vertex.
-- **Third fix:** A later tester's look-up was `values('refund').count()` or `sum()`. A final `values(key)` now counts as a filter, and a sum over no values
+- **Third fix:** A later tester's look-up was `values('refund').count()` or `sum()`. A final `values(key)` now counts as a filter, as does the `by(key)` of `order()` or `dedup()` before an aggregate, and a sum over no values
   is validated like a count of 0.
 - **Still open:** Two upserts that add edges to different neighbors, after a test in the client, a test of the neighbor, or one that the commit cannot evaluate.
   For a test in the client, the server receives the same requests as from two checks of recent payments, which must not conflict, so no rule separates them.

@@ -19,21 +19,26 @@ public record EdgeFilters(List<PlanNode> nodes, boolean isAggregated) implements
 
     /** Returns the test for {@code steps}, which follow a read of edges. */
     public static EdgeFilters of(List<PlanNode> steps) {
+        List<PlanNode> evaluable =
+                steps.stream().takeWhile(EdgeFilters::isEvaluable).toList();
+        boolean isAggregated = evaluable.size() < steps.size()
+                && steps.get(evaluable.size()) instanceof PlanNode.Reduce reduce
+                && reduce.reduction() != Reduction.FOLD;
         List<PlanNode> nodes = new ArrayList<>();
-        int index = 0;
-        for (; index < steps.size() && isEvaluable(steps.get(index)); index++) {
-            if (!ignoresContent(steps.get(index))) {
-                nodes.add(steps.get(index));
+        for (PlanNode step : evaluable) {
+            if (!ignoresContent(step)) {
+                nodes.add(step);
+            } else if (isAggregated) {
+                // An edge for which a by() has no result is not aggregated, so it must not exempt the read.
+                step.children().stream()
+                        .filter(child -> Plans.containsNode(child, EdgeFilters::mayReject))
+                        .forEach(child -> nodes.add(new PlanNode.Exists(List.of(child), false)));
             }
         }
         while (!nodes.isEmpty() && !mayReject(nodes.getLast())) {
             nodes.removeLast();
         }
-        return new EdgeFilters(
-                nodes,
-                index < steps.size()
-                        && steps.get(index) instanceof PlanNode.Reduce reduce
-                        && reduce.reduction() != Reduction.FOLD);
+        return new EdgeFilters(nodes, isAggregated);
     }
 
     /** {@code values(key)} has no result for an element without that key. */

@@ -189,6 +189,8 @@ class ConcurrentUpsertTest {
             RECENT.where(values('reference').is('r1'))                                 | false | false
             RECENT.values('reference').is(startingWith('r')).count()                   | false | false
             RECENT.values('reference').count()                                         | false | false
+            RECENT.dedup().by('reference').count()                                     | false | false
+            NEWEST.order().by(values('reference')).count()                             | false | false
             NEWEST.values('amount').sum()                                              | false | false
             RECENT.values('amount').sum()                                              | false | false
             not(NEWEST.values('reference'))                                            | false | false
@@ -206,6 +208,7 @@ class ConcurrentUpsertTest {
             NEWEST.has('amount', gt(1000))                                             | true  | true
             NEWEST.has('time', gt(0)).count()                                          | true  | true
             NEWEST.values('time').sum()                                                | true  | true
+            NEWEST.dedup().by(inV()).order().by(id).count()                            | true  | true
             RECENT.count()                                                             | true  | true
             RECENT.inV().has('flagged', true)                                          | true  | true
             NEWEST.where(otherV().values('kind').is('mule'))                           | true  | true

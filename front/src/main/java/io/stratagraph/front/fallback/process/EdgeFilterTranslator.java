@@ -14,6 +14,8 @@ import java.util.Set;
 import org.apache.tinkerpop.gremlin.process.traversal.NotP;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
+import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
+import org.apache.tinkerpop.gremlin.process.traversal.lambda.ValueTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.step.TraversalParent;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.AndStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.DedupGlobalStep;
@@ -87,11 +89,11 @@ final class EdgeFilterTranslator {
                 nodes.add(new PlanNode.ReadProperties(PropertyView.VALUES, List.of(read.getPropertyKeys())));
             case IdStep<?> _ -> nodes.add(new PlanNode.Identify());
             case IdentityStep<?> _, NoOpBarrierStep<?> _ -> {}
-            // Only the kind of these nodes matters.
-            case OrderGlobalStep<?, ?> _,
-                    RangeGlobalStepContract<?> _,
-                    TailGlobalStepContract<?> _,
-                    DedupGlobalStep<?> _ -> nodes.add(new PlanNode.Range(0, PlanNode.UNBOUNDED));
+            // Only the kind and the children of these nodes matter.
+            case OrderGlobalStep<?, ?> _, DedupGlobalStep<?> _ ->
+                nodes.add(new PlanNode.Dedup(translateChildren(step), false));
+            case RangeGlobalStepContract<?> _, TailGlobalStepContract<?> _ ->
+                nodes.add(new PlanNode.Range(0, PlanNode.UNBOUNDED));
             case CountGlobalStep<?> _,
                     SumGlobalStep<?> _,
                     MeanGlobalStep<?, ?> _,
@@ -105,10 +107,15 @@ final class EdgeFilterTranslator {
     private static List<List<PlanNode>> translateChildren(Step<?, ?> parent) {
         return ((TraversalParent) parent)
                 .getLocalChildren().stream()
-                        .map(child -> child.getSteps().isEmpty()
-                                ? List.of(OPAQUE_STEP)
-                                : translateSteps(child.getStartStep()))
+                        .map(EdgeFilterTranslator::translateChild)
                         .toList();
+    }
+
+    private static List<PlanNode> translateChild(Traversal.Admin<?, ?> child) {
+        if (child instanceof ValueTraversal<?, ?> value && value.getPropertyKey() != null) {
+            return List.of(new PlanNode.ReadProperties(PropertyView.VALUES, List.of(value.getPropertyKey())));
+        }
+        return child.getSteps().isEmpty() ? List.of(OPAQUE_STEP) : translateSteps(child.getStartStep());
     }
 
     @SuppressWarnings("unchecked")
