@@ -134,11 +134,17 @@ final class UnbulkPlanner {
             return;
         }
         BulkSplitter splitter = new BulkSplitter(budget, null);
-        boolean joinsCopies = !hasGlobalChildren && !(step instanceof Barrier) && !addsElement(step);
+        boolean joinsCopies =
+                !hasGlobalChildren && !(step instanceof Barrier) && !addsElement(step) && !passesBulkToLocal(step);
         if (joinsCopies) {
             traversal.addStep(index + 1, new RebulkStep<>(traversal, splitter));
         }
         traversal.addStep(index, new UnbulkStep<>(traversal, splitter, marksSacks));
+    }
+
+    /** {@code optional()} passes a bulk to its child and emits the child's traversers, so the copies of a {@code local()} in it stay apart. */
+    private static boolean passesBulkToLocal(Step<?, ?> step) {
+        return step instanceof OptionalStep && StepEffects.containsStep(step, LocalStep.class::isInstance);
     }
 
     /** Such a step has another output for each copy. */
