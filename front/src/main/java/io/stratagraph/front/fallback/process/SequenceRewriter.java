@@ -10,9 +10,11 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.ComparatorHolder;
 import org.apache.tinkerpop.gremlin.process.traversal.step.Grouping;
 import org.apache.tinkerpop.gremlin.process.traversal.step.branch.BranchStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.GraphStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.GroupStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.OrderGlobalStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.UnfoldStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.InjectStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.AbstractStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.EmptyStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.ReducingBarrierStep;
 
@@ -33,6 +35,10 @@ final class SequenceRewriter {
                 Steps.writeField(step, "traverserSet", new TraverserSequence<>());
             } else if (step instanceof InjectStep && !Steps.requestsMerging(step)) {
                 Steps.replaceInputBuffer(step, new TraverserSequence<>());
+            } else if (step instanceof GroupStep<?, ?, ?> group
+                    && group.getValueTraversal().getStartStep() instanceof AbstractStep<?, ?> start) {
+                // This buffer holds one traverser at a time, whose whole path TinkerPop's would hash twice.
+                Steps.replaceInputBuffer(start, new TraverserSequence<>());
             }
         }
     }
