@@ -20,9 +20,11 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -37,11 +39,12 @@ import org.jspecify.annotations.Nullable;
  * and commits once. That equals a serial execution. The lock only avoids conflicts: the commit is validated as usual.
  *
  * <p>A batch aborts as a whole, so it takes only requests of one <b>group</b>. Requests that read the key on which their batch conflicted
- * form the group of that key, and each request with a search forms its own. The ungrouped ones get at least every other batch.
+ * form the group of that key, which later readers of the key join at once. Each request with a search forms its own. The ungrouped ones get at least every other batch.
  */
 final class ContendedWrites {
     private static final int MAX_QUEUE_LENGTH = 4_096;
     private static final int MAX_BATCH_SIZE = 64;
+    private static final int MAX_CONFLICT_KEY_COUNT = 16;
 
     /** A batch takes no more requests after this, so that it commits well before its lock expires. */
     private static final long MAX_BATCH_NANOS = AdvisoryLock.MAX_HOLD_NANOS / 4;
@@ -132,6 +135,12 @@ final class ContendedWrites {
         return condition instanceof ReadCondition.AdjacencyRange range ? range.list() : condition;
     }
 
+    /** {@code key} is a vertex or a result of {@link #widenRead}. */
+    private static boolean readsKey(List<ReadCondition> reads, Object key) {
+        return reads.stream()
+                .anyMatch(read -> key.equals(key instanceof ElementId ? findReadVertex(read) : widenRead(read)));
+    }
+
     private static @Nullable ElementId findReadVertex(@Nullable ReadCondition condition) {
         return switch (condition) {
             case ReadCondition.Property property -> property.vertex();
@@ -163,6 +172,9 @@ final class ContendedWrites {
         private final ElementId vertex;
         private final Deque<Entry> entries = new ArrayDeque<>();
 
+        /** The keys of the latest groups, oldest first. */
+        private final SequencedSet<Object> conflictKeys = new LinkedHashSet<>();
+
         /** Whether a batch is waiting for the lock or holding it. */
         private boolean isBusy;
 
@@ -177,14 +189,31 @@ final class ContendedWrites {
             if (entries.size() >= MAX_QUEUE_LENGTH) {
                 return false;
             }
+            List<ReadCondition> reads = attempt.getWriteState().reads().collectConditions();
             entries.addLast(new Entry(
                     request,
                     request.isCombinable(),
-                    manager.collectSearches(attempt).isEmpty() ? request.getConflictKey() : request,
-                    attempt.getWriteState().reads().collectConditions(),
+                    manager.collectSearches(attempt).isEmpty() ? findGroup(request, reads) : request,
+                    reads,
                     attempt.getWriteState().cache().sampleVertices()));
             startNextBatch();
             return true;
+        }
+
+        private @Nullable Object findGroup(Request request, List<ReadCondition> reads) {
+            return request.getConflictKey() != null
+                    ? request.getConflictKey()
+                    : conflictKeys.stream()
+                            .filter(key -> readsKey(reads, key))
+                            .findFirst()
+                            .orElse(null);
+        }
+
+        void addConflictKey(Object key) {
+            conflictKeys.addLast(key);
+            if (conflictKeys.size() > MAX_CONFLICT_KEY_COUNT) {
+                conflictKeys.removeFirst();
+            }
         }
 
         /** Returns entries of a batch to the front of the vertex's queue, which may be a new one by now. */
@@ -397,19 +426,19 @@ final class ContendedWrites {
         }
 
         /** Gives the requests that made the read {@code failed} a group, unless all of them did. */
-        private static void groupReaders(List<Entry> included, @Nullable ReadCondition failed) {
+        private void groupReaders(List<Entry> included, @Nullable ReadCondition failed) {
             if (failed == null) {
                 return;
             }
             // A conflict with a lock names only the vertex.
-            ElementId locked = failed instanceof ReadCondition.VertexExistence existence ? existence.vertex() : null;
-            Object key = locked != null ? locked : widenRead(failed);
+            Object key =
+                    failed instanceof ReadCondition.VertexExistence existence ? existence.vertex() : widenRead(failed);
             List<Entry> readers = included.stream()
-                    .filter(entry -> entry.expectedReads.stream()
-                            .anyMatch(read -> key.equals(locked != null ? findReadVertex(read) : widenRead(read))))
+                    .filter(entry -> readsKey(entry.expectedReads, key))
                     .toList();
             if (readers.size() < included.size()) {
                 readers.forEach(entry -> entry.request.setConflictKey(key));
+                queue.addConflictKey(key);
             }
         }
     }

@@ -20,8 +20,10 @@ import io.stratagraph.verification.index.IndexCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -89,6 +91,29 @@ class ContendedWritesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void requestsThatKeepConflictingElsewhereDoNotDelayTheOthers(boolean searches) {
+        scheduleConflictingRequests(searches, LANE_COUNT);
+
+        runIncrements((_, _) -> {});
+
+        assertThat(results).isEqualTo(getSequence(REQUEST_COUNT));
+        assertThat(Duration.ofNanos(Collections.max(latencyNanos))).isLessThan(Duration.ofSeconds(2));
+    }
+
+    @Test
+    void laterReadersOfAConflictingKeyAbortNoBatchOfTheOthers() {
+        Set<GraphTransaction> conflicting = scheduleConflictingRequests(false, 1);
+        Set<GraphTransaction> shared = new HashSet<>();
+
+        runIncrements((transaction, _) -> shared.add(transaction));
+        shared.retainAll(conflicting);
+
+        assertThat(results).isEqualTo(getSequence(REQUEST_COUNT));
+        assertThat(shared).hasSizeLessThan(3);
+    }
+
+    /** Ten times a second, one of the first {@code laneCount} lanes gets a request that writes the counter and always conflicts. Returns the growing set of their transactions. */
+    private Set<GraphTransaction> scheduleConflictingRequests(boolean searches, int laneCount) {
+        Set<GraphTransaction> transactions = new HashSet<>();
         ElementId busy = ElementId.of(1);
         simulation.await(lanes.getFirst().startTransaction(transaction -> {
             transaction.addVertex(new VertexRecord(busy, "busy", Map.of()), false);
@@ -97,10 +122,11 @@ class ContendedWritesTest {
         VertexQuery search =
                 new VertexQuery(List.of("busy"), List.of(PropertyFilter.of("flag", Operator.EQ, true)), true, null);
         for (int millis = 0; millis < REQUEST_COUNT; millis += 100) {
-            Front lane = lanes.get(millis / 100 % LANE_COUNT);
+            Front lane = lanes.get(millis / 100 % laneCount);
             simulation.schedule(
                     Duration.ofMillis(millis).toNanos(),
                     () -> lane.startTransaction(transaction -> {
+                        transactions.add(transaction);
                         CompletableFuture<?> check = searches
                                 ? transaction.getReader().findVertices(search, 1)
                                 : transaction.getReader().readVertices(List.of(busy), VertexQuery.WHOLE);
@@ -109,11 +135,7 @@ class ContendedWritesTest {
                                 .thenCompose(_ -> copyCounter(transaction));
                     }));
         }
-
-        runIncrements((_, _) -> {});
-
-        assertThat(results).isEqualTo(getSequence(REQUEST_COUNT));
-        assertThat(Duration.ofNanos(Collections.max(latencyNanos))).isLessThan(Duration.ofSeconds(2));
+        return transactions;
     }
 
     @Test
