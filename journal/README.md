@@ -403,3 +403,5 @@ fallback, and the "fast path" is what the executor replaced.
 | [starting-node-loses-last-listed-voter](bug-starting-node-loses-last-listed-voter.md) | A starting node never joined after the last node of its `--metadata` list was lost |
 | [undecided-search-holds-pending-postings](bug-undecided-search-holds-pending-postings.md) | An undecided search kept resolved writes among an index replica's candidates |
 | [word-search-blocks-storage-loop](bug-word-search-blocks-storage-loop.md) | Word searches in a write blocked storage loops for seconds |
+| [go-panic-at-close](bug-go-panic-at-close.md) | The Go driver panics when its connection closes (open) |
+| [many-searches-block-storage-loop](bug-many-searches-block-storage-loop.md) | Many searches beside a large write blocked storage loops |

@@ -31,3 +31,10 @@
 - **Fix:** The buffers of an emitting loop merge a clone of a marked copy. `local()` gets no split of ours, and its input loses its marks.
 - **Cost:** After `local(addV())`, a merge counts the sack per copy, as on TinkerGraph. Traversers without marks keep TinkerPop's comparison of tags.
 - **Test:** `QuerySemanticsTest`, cases "The copies of a merged traverser" and "local() splits a merged traverser".
+
+## Open: an effect in `emit()`
+
+An independent model that tested these fixes found that `emit(coin(1.0))` and `emit(identity())` give different sacks after the next barrier: 4 and 2 on two
+parallel edges. With `identity()` the result is TinkerGraph's, which leaves two equal traversers unmerged, probably by the same change of tags. The split copies do merge.
+Merging in both cases would depart from TinkerGraph for loops without any effect, so no change was tried. The test is
+`KnownQueryIssuesTest.mergesTheSameSacksAfterALoopWhetherOrNotItsEmitConditionHasAnEffect`, expected to fail.

@@ -96,3 +96,18 @@ Another independent model judged these at 26ed2642. It wrote none of them. The r
 is that of 0.2.0. In six alternating cold runs of the test's requests, at a load average of about 50, both 0.2.0 and this build shed reads twice. With the storage node on a seventh of a core,
 both shed again. Waiting on would break the promise, so the system is unchanged. The test now accepts that refusal only with a wait of at least 500 ms, and requires the complete result when that
 request is sent again. As before, one of the 30 first attempts must succeed.
+
+## Changes after 26ed2642
+
+Independent models that wrote none of these read their diffs.
+
+| Test | Verdict |
+| --- | --- |
+| `ExecutorWorkTest.boundsTheSearchForErrorsBeforeDedup` | **Weaker.** Two conditions that can fail for one pair alone moved to a quadratic bound on a smaller hub. The linear bound had required skipping their errors |
+| `StalledLeaderTest`'s expected failure, now a case of `ReadRoutingTest` | Acceptable, but **not as strict.** It adds a limit of 1.5 s per request; it checks the step-down after 4 s instead of 2 s, and no full isolation |
+| The simulator's `MembershipFaults` | The old model was wrong: it removed the whole `--metadata` list of a node that had not joined yet. The new one is **weaker than needed,** since it also spares a restarted node with stored voters, which only a directed test covers |
+| `FrontMemoryTest.completesOrRefusesEachOfManyLargeResults` | Confirmed: the old assertion contradicted the manual, and the new one is as strict on memory |
+| The fixed cases of `KnownQueryIssuesTest` | As strict, except that the loop with `skip()` has the default timeout instead of 2 s |
+| `DriverValuesTest`, Go's byte | The old test was wrong |
+| `DataLossConsentTest`, `DelayedCommandTest`, `CsvLoaderTest`, `ConcurrentUpsertTest`, `SnapshotEdgeCheckTest` | Stricter |
+| `LoadAndRestoreTargetTest`, `AbandonedResponseTest`, `commit_after_unrecorded_refusal.py` | As strict |
