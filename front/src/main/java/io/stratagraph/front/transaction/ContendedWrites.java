@@ -172,8 +172,8 @@ final class ContendedWrites {
         private final ElementId vertex;
         private final Deque<Entry> entries = new ArrayDeque<>();
 
-        /** The keys of the latest groups, oldest first. */
-        private final SequencedSet<Object> conflictKeys = new LinkedHashSet<>();
+        /** The keys of the latest groups, oldest first. A whole vertex is none, since it would also take the readers of its unchanged keys. */
+        private final SequencedSet<ReadCondition> conflictKeys = new LinkedHashSet<>();
 
         /** Whether a batch is waiting for the lock or holding it. */
         private boolean isBusy;
@@ -201,15 +201,15 @@ final class ContendedWrites {
         }
 
         private @Nullable Object findGroup(Request request, List<ReadCondition> reads) {
-            return request.getConflictKey() != null
-                    ? request.getConflictKey()
-                    : conflictKeys.stream()
-                            .filter(key -> readsKey(reads, key))
-                            .findFirst()
-                            .orElse(null);
+            for (ReadCondition key : conflictKeys) {
+                if (readsKey(reads, key)) {
+                    return key;
+                }
+            }
+            return request.getConflictKey();
         }
 
-        void addConflictKey(Object key) {
+        void addConflictKey(ReadCondition key) {
             conflictKeys.addLast(key);
             if (conflictKeys.size() > MAX_CONFLICT_KEY_COUNT) {
                 conflictKeys.removeFirst();
@@ -438,7 +438,9 @@ final class ContendedWrites {
                     .toList();
             if (readers.size() < included.size()) {
                 readers.forEach(entry -> entry.request.setConflictKey(key));
-                queue.addConflictKey(key);
+                if (key instanceof ReadCondition read) {
+                    queue.addConflictKey(read);
+                }
             }
         }
     }
