@@ -25,3 +25,9 @@ when the key of an empty map is selected before or in that merge.
 
 **Test.** `JavaScriptSetCheckTest`, `TransactionSessionTest.refusesTheMapsThatJavaScriptSendsForASetOrALong`, and `DriverArgumentCheckTest`.
 `KnownDriverIssuesTest.refusesASetOfJavaScriptThatIsUnfoldedFromARow` is expected to fail.
+
+An independent model that tested that rule found four more spellings that updated every vertex: a list of matches through `local()`, `flatMap()` or `aggregate()`, and
+`map(select(values).unfold())`. The check now follows those steps; they are rows of `JavaScriptSetCheckTest`.
+
+**Open, and a regression from 0.2.0.** The rule refuses five of that model's programs whose empty map was meant as one, since its key is selected before a merge whose match is computed.
+It stays, because the refusal applies nothing, while a lost match overwrites every vertex. One such program is expected to fail in that test class.

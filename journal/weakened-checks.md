@@ -111,3 +111,5 @@ Independent models that wrote none of these read their diffs.
 | `DriverValuesTest`, Go's byte | The old test was wrong |
 | `DataLossConsentTest`, `DelayedCommandTest`, `CsvLoaderTest`, `ConcurrentUpsertTest`, `SnapshotEdgeCheckTest` | Stricter |
 | `LoadAndRestoreTargetTest`, `AbandonedResponseTest`, `commit_after_unrecorded_refusal.py` | As strict |
+| `TimestampClientTest`, `stress_write_gap.sh` | As strict. The script now needs a harsher load to show the gap |
+| `query-results.txt`, `local(addV('copy'))` | The old row was wrong: TinkerGraph 3.8.1, which the reviewer ran, returns `[4, 4]` |

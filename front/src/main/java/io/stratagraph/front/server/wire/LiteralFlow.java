@@ -24,6 +24,7 @@ final class LiteralFlow {
     private static final long MAX_VISIT_COUNT = 10_000_000;
 
     private static final Set<String> PASSING_STEPS = Set.of(
+            "aggregate",
             "as",
             "barrier",
             "by",
@@ -127,9 +128,26 @@ final class LiteralFlow {
         return switch (operator) {
             case "inject", "constant" -> arguments;
             case "unfold" -> unfoldValues(input);
-            case "select" -> arguments.size() == 1 ? selectValues(arguments.getFirst(), input) : List.of();
+            case "flatMap", "local", "map" -> childResults;
+            case "select" -> arguments.size() == 1 ? followSelection(arguments.getFirst(), input) : List.of();
             default -> PASSING_STEPS.contains(operator) ? input : List.of();
         };
+    }
+
+    /** {@code select(values)} yields one collection per map. */
+    private List<@Nullable Object> followSelection(@Nullable Object key, List<@Nullable Object> input) {
+        if (key != Column.values) {
+            return selectValues(key, input);
+        }
+        List<@Nullable Object> selected = new ArrayList<>();
+        for (Object value : input) {
+            if (value instanceof Map<?, ?> map) {
+                selected.add(map.values());
+            } else if (value instanceof Map.Entry<?, ?> entry) {
+                selected.add(entry.getValue());
+            }
+        }
+        return selected;
     }
 
     private static List<@Nullable Object> unfoldValues(List<@Nullable Object> input) {

@@ -5,17 +5,24 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JavaScriptSetCheckTest {
     /** Each empty map is what the driver sends for a {@code Set}, or for a {@code Map} in a plain object. */
     private static final Map<String, ?> BINDINGS = Map.of(
-            "lost", Map.of(),
+            "lost",
+            Map.of(),
             "rows",
-                    List.of(Map.of(
-                            "lost", Map.of(), "whole", Map.of("name", "a"), "partial", Map.of("tags", Map.of()))),
-            "wholeRows", List.of(Map.of("name", "a")));
+            List.of(Map.of("lost", Map.of(), "whole", Map.of("name", "a"), "partial", Map.of("tags", Map.of()))),
+            "listRows",
+            List.of(Map.of("matches", List.of(Map.of()))),
+            "matchRows",
+            List.of(Map.of("match", Map.of())),
+            "wholeRows",
+            List.of(Map.of("name", "a")));
 
     @ParameterizedTest
     @ValueSource(
@@ -38,6 +45,10 @@ class JavaScriptSetCheckTest {
                 "g.inject(rows).unfold().as('r').choose(constant(1)).option(1, mergeV(select('lost')))",
                 "g.inject(rows).unfold().as('r').mergeV(select(last, 'r').select('lost'))",
                 "g.inject(rows).unfold().as('r').aggregate('all').mergeV(select('lost'))",
+                "g.inject(listRows).unfold().local(select('matches').unfold()).mergeV()",
+                "g.inject(listRows).unfold().flatMap(select('matches').unfold()).mergeV()",
+                "g.inject(listRows).unfold().aggregate('all').select('matches').unfold().mergeV()",
+                "g.inject(matchRows).unfold().map(select(values).unfold()).mergeV()",
                 "g.addV().property('tags', constant(lost))"
             })
     void refusesAnEmptyMapThatReachesAMergeOrAProperty(String script) {
@@ -62,5 +73,12 @@ class JavaScriptSetCheckTest {
             })
     void acceptsRowsWhoseEmptyMapsAreNotUsed(String script) {
         assertThatCode(() -> JavaScriptSetCheck.checkScript(script, BINDINGS)).doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void acceptsAnEmptyMapThatIsSelectedBeforeAComputedMatchAndOnlyCreated() {
+        acceptsRowsWhoseEmptyMapsAreNotUsed(
+                "g.inject(rows).unfold().as('r').select('lost').as('p').mergeV(project('name').by(select('r').select('whole').select('name'))).option(onCreate, select('p'))");
     }
 }
