@@ -9,6 +9,10 @@
   <artifactId>stratagraph-verification</artifactId>
   <description>Simulator, fault runner, history checker and tests on a running cluster.</description>
 
+  <properties>
+    <largeForkCount>1</largeForkCount>
+  </properties>
+
   <dependencyManagement>
     <!-- Cucumber declares these as version ranges, which Maven would resolve anew in every build. -->
     <dependencies>
@@ -74,6 +78,32 @@
 
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-test</id>
+            <configuration>
+              <groups>!large</groups>
+              <environmentVariables>
+                <!-- For nodes that live under a minute, the optimizing compiler doubles the CPU time, and starves other tests. -->
+                <STRATAGRAPH_NODE_JAVA_OPTIONS>-XX:TieredStopAtLevel=1 -XX:ParallelGCThreads=4</STRATAGRAPH_NODE_JAVA_OPTIONS>
+              </environmentVariables>
+            </configuration>
+          </execution>
+          <execution>
+            <!-- A loop that copies tens of MiB on an oversubscribed host is silent for longer than a read waits. -->
+            <id>large-inputs</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <groups>large</groups>
+              <forkCount>${largeForkCount}</forkCount>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <!-- The examples also run on the previous Java driver, in a process of their own. -->
         <artifactId>maven-dependency-plugin</artifactId>

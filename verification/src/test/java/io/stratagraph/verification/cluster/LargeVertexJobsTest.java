@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs jobs on vertices that are each permitted, and together far exceed the memory of a node. */
 @Tag("cluster")
+@Tag("large")
 @Timeout(240)
 class LargeVertexJobsTest {
     @TempDir

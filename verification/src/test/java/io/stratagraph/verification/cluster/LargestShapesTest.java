@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Takes the largest values, ids and names, and very many words, labels and unique values, through their whole life on small heaps. */
 @Tag("cluster")
+@Tag("large")
 @Timeout(900)
 class LargestShapesTest {
     private static final String LONG_ID = "i".repeat(1000);

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Queries at a vertex whose incoming edges are larger than the front server's heap. */
 @Tag("cluster")
+@Tag("large")
 class SupernodeQueryTest {
     private static final int DEGREE = 400_000;
     private static final int BUYER_COUNT = 1_000;

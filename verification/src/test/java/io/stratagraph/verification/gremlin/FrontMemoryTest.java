@@ -37,6 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that are each within every limit, and together far beyond the heap of the front server, fail no small request. */
 @Tag("cluster")
+@Tag("large")
 @Timeout(120)
 class FrontMemoryTest {
     private static final int DOCUMENT_COUNT = 500;

@@ -37,6 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A query past a limit is refused, and the front server, which has a small heap here, goes on serving. */
 @Timeout(120)
 @Tag("cluster")
+@Tag("large")
 class QueryLimitsTest {
     private static final int MAX_CONNECTIONS = 20;
 
