@@ -29,5 +29,9 @@ when the key of an empty map is selected before or in that merge.
 An independent model that tested that rule found four more spellings that updated every vertex: a list of matches through `local()`, `flatMap()` or `aggregate()`, and
 `map(select(values).unfold())`. The check now follows those steps; they are rows of `JavaScriptSetCheckTest`.
 
-**Open, and a regression from 0.2.0.** The rule refuses five of that model's programs whose empty map was meant as one, since its key is selected before a merge whose match is computed.
-It stays, because the refusal applies nothing, while a lost match overwrites every vertex. One such program is expected to fail in that test class.
+**A regression from 0.2.0.** The rule refused five of that model's programs whose empty map was meant as one, since its key was selected before a merge whose match is computed.
+`SelectionFlow` now counts a selection only if the match may depend on it: a value stays dependent until a constant or an independent label replaces it. Seven such programs
+of `JavaScriptSetCheckTest` were refused before, and thirteen new ones that hide the dependence stay refused.
+
+**Open.** After a step that can recover an earlier value, such as `aggregate()` or `path()`, every earlier selection still counts. The refusal applies nothing, while a lost
+match overwrites every vertex. `acceptsAnEmptyMapThatIsAggregatedBeforeAComputedMatch` is expected to fail.

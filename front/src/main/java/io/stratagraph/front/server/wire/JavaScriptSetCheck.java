@@ -100,7 +100,8 @@ final class JavaScriptSetCheck {
     private void checkFlow(Bytecode traversal) {
         LiteralFlow flow = new LiteralFlow(traversal);
         if (flow.mergeCriteria.stream().anyMatch(suspectedMap::equals)
-                || flow.possibleCriteriaKeys.stream().anyMatch(keysOfSuspectedMaps::contains)) {
+                || !Collections.disjoint(
+                        flow.computedMerges, new SelectionFlow(traversal, keysOfSuspectedMaps).dependentMerges)) {
             throw createRefusal();
         }
         checkValue(flow.propertyValues, true);

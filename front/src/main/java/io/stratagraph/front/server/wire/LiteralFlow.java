@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,13 +48,8 @@ final class LiteralFlow {
     /** The values that are compared with a property, or stored as one. */
     final Set<@Nullable Object> propertyValues = Collections.newSetFromMap(new IdentityHashMap<>());
 
-    /** The keys that are selected before or in a merge whose match is computed by steps that are not followed. */
-    final Set<String> possibleCriteriaKeys = new HashSet<>();
-
-    /** The keys selected so far, except in {@code onCreate} or {@code onMatch}, or only to be unfolded. */
-    private final Set<String> selectedKeys = new HashSet<>();
-
-    private int mergeOptionDepth;
+    /** The merges whose match is computed by steps that are not followed. */
+    final Set<Bytecode.Instruction> computedMerges = Collections.newSetFromMap(new IdentityHashMap<>());
 
     private final Map<@Nullable Object, List<@Nullable Object>> valuesByLabel = new HashMap<>();
     private long visitCount;
@@ -72,53 +66,53 @@ final class LiteralFlow {
 
     private List<@Nullable Object> followTraversal(Bytecode traversal, List<@Nullable Object> input) {
         List<@Nullable Object> values = input;
-        String previousOperator = "";
         List<Bytecode.Instruction> steps = traversal.getStepInstructions();
         for (int index = 0; index < steps.size(); index++) {
             Bytecode.Instruction step = steps.get(index);
             if (visitCount > MAX_VISIT_COUNT) {
                 return List.of();
             }
-            List<@Nullable Object> arguments = Arrays.asList(step.getArguments());
-            // by() projects the result of select(), and only modulates the other steps.
-            String operator = step.getOperator().equals("by") && previousOperator.equals("select")
-                    ? "select"
-                    : step.getOperator();
-            if (operator.equals("select")
-                    && mergeOptionDepth == 0
-                    && (index + 1 == steps.size()
-                            || !steps.get(index + 1).getOperator().equals("unfold"))) {
-                arguments.stream().filter(String.class::isInstance).forEach(key -> selectedKeys.add((String) key));
-            }
-            values = followStep(operator, arguments, values);
+            values = followStep(isSelection(steps, index) ? "select" : step.getOperator(), step, values);
             visitCount += values.size();
-            previousOperator = step.getOperator();
         }
         return values;
     }
 
+    /** {@code by()} projects the result of {@code select()}, and only modulates the other steps. */
+    static boolean isSelection(List<Bytecode.Instruction> steps, int index) {
+        int stepIndex = index > 0 && steps.get(index).getOperator().equals("by") ? index - 1 : index;
+        return steps.get(stepIndex).getOperator().equals("select");
+    }
+
+    static boolean isMerge(Bytecode.Instruction step) {
+        return step.getOperator().equals("mergeV") || step.getOperator().equals("mergeE");
+    }
+
+    static boolean isMergeOption(Bytecode.Instruction step) {
+        return step.getOperator().equals("option")
+                && step.getArguments().length > 0
+                && step.getArguments()[0] instanceof Merge;
+    }
+
     private List<@Nullable Object> followStep(
-            String operator, List<@Nullable Object> arguments, List<@Nullable Object> input) {
+            String operator, Bytecode.Instruction step, List<@Nullable Object> input) {
+        List<@Nullable Object> arguments = Arrays.asList(step.getArguments());
         List<@Nullable Object> childResults = new ArrayList<>();
-        boolean isMerge = operator.equals("mergeV") || operator.equals("mergeE");
-        boolean isMergeOption =
-                operator.equals("option") && !arguments.isEmpty() && arguments.getFirst() instanceof Merge;
-        mergeOptionDepth += isMergeOption ? 1 : 0;
+        boolean isMerge = isMerge(step);
         for (Object argument : arguments) {
             if (argument instanceof Bytecode child) {
                 childResults.addAll(
                         followTraversal(child, isMerge || PARENT_STEPS.contains(operator) ? input : List.of()));
             }
         }
-        mergeOptionDepth -= isMergeOption ? 1 : 0;
         if (isMerge) {
             List<@Nullable Object> criteria = arguments.isEmpty() ? input : childResults;
             if (criteria.isEmpty() && (arguments.isEmpty() || arguments.getFirst() instanceof Bytecode)) {
-                possibleCriteriaKeys.addAll(selectedKeys);
+                computedMerges.add(step);
             }
             mergeCriteria.addAll(criteria);
             propertyValues.addAll(selectValues(Column.values, criteria));
-        } else if (isMergeOption) {
+        } else if (isMergeOption(step)) {
             propertyValues.addAll(selectValues(Column.values, childResults));
         } else if (operator.equals("property")) {
             propertyValues.addAll(childResults);

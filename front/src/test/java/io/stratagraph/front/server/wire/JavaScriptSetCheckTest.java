@@ -49,6 +49,19 @@ class JavaScriptSetCheckTest {
                 "g.inject(listRows).unfold().flatMap(select('matches').unfold()).mergeV()",
                 "g.inject(listRows).unfold().aggregate('all').select('matches').unfold().mergeV()",
                 "g.inject(matchRows).unfold().map(select(values).unfold()).mergeV()",
+                "g.inject(rows).unfold().as('r').select('lost').as('p').mergeV(project('name').by(select('p').select('name')))",
+                "g.inject(rows).unfold().as('r').select('lost').as('p').mergeV(project('name').by(select('name')))",
+                "g.inject(rows).unfold().as('r').select('lost').as('p').mergeV(project('name', 'tags').by(select('r').select('whole').select('name')).by())",
+                "g.inject(rows).unfold().as('r').select('lost').as('p').select('r').union(select('p')).mergeV()",
+                "g.inject(rows).unfold().as('r').select('lost').as('p').select('r').sideEffect(select('p').as('q').select('r').mergeV(union(select('q'))))",
+                "g.inject(rows).unfold().as('r').select('lost').as('p').select('r').mergeV(select('p').unfold().group().by(keys).by(select(values)))",
+                "g.inject(rows).unfold().as('r').select('lost').as('p').select('r').mergeV(select(constant('p')))",
+                "g.inject(rows).unfold().as('r').select('lost').as('p').project('r').select('r').mergeV()",
+                "g.inject(rows).unfold().as('r').select('lost').select('r').path().unfold().tail(2).limit(1).mergeV()",
+                "g.inject(rows).unfold().as('r').sideEffect(select('lost').aggregate('all')).select('r').cap('all').unfold().mergeV()",
+                "g.inject(rows).unfold().as('r').sack(assign).by(select('lost')).select('r').mergeV(sack())",
+                "g.inject(rows).unfold().as('r').project('name').as('m').by(select('lost').select('name')).select('r').mergeV(select('m'))",
+                "g.inject(rows).unfold().as('r').project('name').by(where(select('lost').select('name')).constant('a')).mergeV()",
                 "g.addV().property('tags', constant(lost))"
             })
     void refusesAnEmptyMapThatReachesAMergeOrAProperty(String script) {
@@ -69,6 +82,13 @@ class JavaScriptSetCheckTest {
                 "g.inject(rows).unfold().as('r').mergeV(local(select('whole'))).select('r').select('lost')",
                 "g.inject(rows).unfold().as('r').sideEffect(select('lost').unfold()).mergeV(local(select('whole')))",
                 "g.inject(rows).count().iterate(); g.inject(wholeRows).unfold().mergeV()",
+                "g.inject(rows).unfold().as('r').select('lost').as('p').mergeV(project('name').by(select('r').select('whole').select('name'))).option(onCreate, select('p'))",
+                "g.inject(rows).unfold().as('r').select('lost').as('p').project('name').by(select('r').select('whole').select('name')).mergeV().option(onMatch, select('p'))",
+                "g.inject(rows).unfold().as('r').select('lost').as('p').select('r').select('whole').project('name').by(select('name')).mergeV().option(onCreate, select('p'))",
+                "g.inject(rows).unfold().as('r').select('lost').as('p').mergeV(project('name').by(select('r').select('whole').select('name'))).option(onMatch, select('p')).mergeV(project('name').by(select('r').select('whole').select('name')))",
+                "g.inject(rows).unfold().as('r').select('whole').select('name').as('name').select('r').select('lost').as('p').mergeV(project('name', 'kind').by(select('name')).by(constant('k'))).option(onCreate, select('p'))",
+                "g.inject(rows).unfold().as('r').where(select('lost').count(local).is(0)).mergeV(project('name').by(select('whole').select('name')))",
+                "g.inject(rows).unfold().as('r').choose(select('lost').count(local).is(0), mergeV(project('name').by(select('r').select('whole').select('name'))))",
                 "g.inject(rows).unfold().constant([name: 'a']).mergeV()"
             })
     void acceptsRowsWhoseEmptyMapsAreNotUsed(String script) {
@@ -77,8 +97,8 @@ class JavaScriptSetCheckTest {
 
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void acceptsAnEmptyMapThatIsSelectedBeforeAComputedMatchAndOnlyCreated() {
+    void acceptsAnEmptyMapThatIsAggregatedBeforeAComputedMatch() {
         acceptsRowsWhoseEmptyMapsAreNotUsed(
-                "g.inject(rows).unfold().as('r').select('lost').as('p').mergeV(project('name').by(select('r').select('whole').select('name'))).option(onCreate, select('p'))");
+                "g.inject(rows).unfold().as('r').select('lost').aggregate('all').mergeV(project('name').by(select('r').select('whole').select('name')))");
     }
 }
