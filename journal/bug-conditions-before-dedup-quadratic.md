@@ -9,3 +9,6 @@
 - **Failed attempt:** A limit of 100,000 such tests per query restored the speed, but skipped errors past it.
 - **Cost:** A divisor that depends on both edges, as in `(q - p) / (q + p)`, and an alternative of `or()` that would fail if it ran, take one test per pair.
 - **Test:** `ExecutorWorkTest.boundsTheSearchForErrorsBeforeDedup` and `testsEachPairOnceIfAConditionMayFail` bound the work units.
+- **Open, and a regression from 0.2.0:** `ExecutorWorkTest.boundsTheSearchForErrorsOfADivisorThatDependsOnBothEdges` is expected to fail. A sum of positive
+  amounts is never zero, so a test of signs would cover `q + p`. It was rejected without a trial: it leaves every other divisor, and each row with an amount
+  of zero or less would read its list again, which is slower than today.

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Counts the reads of the executor on a graph in which vertices 0 and 1 each pay all others, over many pages. */
 @Tag("slow")
@@ -148,15 +149,36 @@ class ExecutorWorkTest {
                 "as('q').filter(math('q - p').by('time').math('abs(_)').is(gt(0)))"
             })
     void boundsTheSearchForErrorsBeforeDedup(String condition) {
-        ScriptRunner hub = new ScriptRunner(3);
-        hub.commitWrites(transaction -> LongStream.range(0, 6_000)
-                .forEach(time -> transaction.addEdge(ScriptRunner.createEdge(time / 3_000, time / 3_000 + 1, time))));
+        ScriptRunner hub = createHub(3_000);
 
-        Outcome outcome = hub.runScript(
-                "g.V(1).in().dedup().outE().as('p').inV().outE().%s.dedup().count()".formatted(condition));
+        Outcome outcome = countDistinctEdges(hub, condition);
 
         assertThat(outcome.results()).containsExactly(3_000L);
         assertThat(hub.request.getWorkUnits()).isLessThan(500_000);
+    }
+
+    /** A known issue: each of the 640,000 pairs of edges is tested. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void boundsTheSearchForErrorsOfADivisorThatDependsOnBothEdges() {
+        ScriptRunner hub = createHub(800);
+
+        Outcome outcome = countDistinctEdges(hub, "as('q').filter(math('(q - p) / (q + p)').by('time').is(gt(0)))");
+
+        assertThat(outcome.results()).containsExactly(800L);
+        assertThat(hub.request.getWorkUnits()).isLessThan(200_000);
+    }
+
+    /** Vertex 1 gets {@code degree} incoming edges, and as many outgoing ones with later times. */
+    private static ScriptRunner createHub(int degree) {
+        ScriptRunner hub = new ScriptRunner(3);
+        hub.commitWrites(transaction -> LongStream.range(0, 2L * degree)
+                .forEach(time -> transaction.addEdge(ScriptRunner.createEdge(time / degree, time / degree + 1, time))));
+        return hub;
+    }
+
+    private static Outcome countDistinctEdges(ScriptRunner hub, String condition) {
+        return hub.runScript("g.V(1).in().dedup().outE().as('p').inV().outE().%s.dedup().count()".formatted(condition));
     }
 
     /** Only a test of each of the 160,000 pairs shows that these conditions do not fail. */
@@ -167,12 +189,9 @@ class ExecutorWorkTest {
                 "as('q').filter(math('(q - p) / (q + p)').by('time').is(gt(0)))"
             })
     void testsEachPairOnceIfAConditionMayFail(String condition) {
-        ScriptRunner hub = new ScriptRunner(3);
-        hub.commitWrites(transaction -> LongStream.range(0, 800)
-                .forEach(time -> transaction.addEdge(ScriptRunner.createEdge(time / 400, time / 400 + 1, time))));
+        ScriptRunner hub = createHub(400);
 
-        Outcome outcome = hub.runScript(
-                "g.V(1).in().dedup().outE().as('p').inV().outE().%s.dedup().count()".formatted(condition));
+        Outcome outcome = countDistinctEdges(hub, condition);
 
         assertThat(outcome.results()).containsExactly(400L);
         assertThat(hub.request.getWorkUnits()).isLessThan(10 * 160_000);
