@@ -113,3 +113,5 @@ Independent models that wrote none of these read their diffs.
 | `LoadAndRestoreTargetTest`, `AbandonedResponseTest`, `commit_after_unrecorded_refusal.py` | As strict |
 | `TimestampClientTest`, `stress_write_gap.sh` | As strict. The script now needs a harsher load to show the gap |
 | `query-results.txt`, `local(addV('copy'))` | The old row was wrong: TinkerGraph 3.8.1, which the reviewer ran, returns `[4, 4]` |
+| The fault runner's `Clients` | As strict. A retry loop became a method, with the same 60 s, and the first writes of the registers still count from before it. Its other caller repeats only the final read of `PhantomRaces` |
+| The simulator's `Clients` | Stricter. It passes the cluster map instead of the partition count, so that under feature version 3 every search must still be exact at the commit. Under earlier versions the checks are unchanged |
