@@ -18,11 +18,15 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.apache.tinkerpop.gremlin.util.message.RequestMessage;
 import org.apache.tinkerpop.gremlin.util.message.ResponseStatus;
+import org.apache.tinkerpop.gremlin.util.message.ResponseStatusCode;
 import org.apache.tinkerpop.gremlin.util.ser.GraphBinaryMessageSerializerV1;
 
 /** One WebSocket that sends single session requests, to replay the sequences of drivers that the tests cannot install. */
 final class WebSocketProbe implements WebSocket.Listener, AutoCloseable {
     static final String OK = "OK";
+
+    /** A message that does not end its response. For Python, one precedes the end of every slow response. */
+    private static final String PARTIAL = "partial";
 
     private static final long TIMEOUT_SECONDS = 60;
     static final HttpClient CLIENT = HttpClient.newHttpClient();
@@ -52,10 +56,13 @@ final class WebSocketProbe implements WebSocket.Listener, AutoCloseable {
                 SERIALIZER.serializeRequestAsBinary(request.create(), new UnpooledByteBufAllocator(false)));
     }
 
-    /** Returns {@link #OK}, the message of an error response, or "unreadable" and the reader's message. */
+    /** Returns {@link #OK}, {@link #PARTIAL}, the message of an error response, or "unreadable" and the reader's message. */
     static String describeResponse(ByteBuf message) {
         try {
             ResponseStatus status = SERIALIZER.deserializeResponse(message).getStatus();
+            if (status.getCode() == ResponseStatusCode.PARTIAL_CONTENT) {
+                return PARTIAL;
+            }
             return status.getCode().isSuccess() ? OK : status.getMessage();
         } catch (IOException | IllegalArgumentException e) {
             return "unreadable: " + e.getMessage();
@@ -93,7 +100,10 @@ final class WebSocketProbe implements WebSocket.Listener, AutoCloseable {
     public CompletionStage<?> onBinary(WebSocket source, ByteBuffer data, boolean last) {
         partialMessage.writeBytes(data);
         if (last) {
-            outcomes.add(describeResponse(partialMessage));
+            String outcome = describeResponse(partialMessage);
+            if (!outcome.equals(PARTIAL)) {
+                outcomes.add(outcome);
+            }
             partialMessage.clear();
         }
         source.request(1);
