@@ -26,6 +26,9 @@ would take reading the whole index. `by(values(key))` is defined, and agrees on 
 The earlier runs also had 9 reports that are faults of the oracle or undefined in it: `local()` and `optional()` with a reduction emit a further
 result (5), `match()` and `inject()` in a condition keep state between inputs (2), and a side effect is read that nothing defines (2).
 
+The fuzzer of cached plans reports a compared id of over 1,024 bytes. As a literal it is refused, and as a binding it can match nothing, which is right, since no
+element has such an id.
+
 ## Queries that 0.2.0 answered
 
 Of 1,781 handwritten and random reads, 7 that 0.2.0 answered are now refused. All were written to provoke

@@ -68,6 +68,13 @@ class KnownQueryIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
+    void keepsPathsWithNullAndZeroApartInABarrierOfTheFallback() throws Exception {
+        assertThat(http.query("g.withSideEffect('unused', 0).inject(null, 0).constant(1).barrier().path().unfold()"))
+                .hasToString("[null,1,0,1]");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
     void mergesTheSameSacksAfterALoopWhetherOrNotItsEmitConditionHasAnEffect() throws Exception {
         http.query("g.addV().property(id, 'payer').addV().property(id, 'payee')"
                 + ".addE('paid').from(V('payer')).to(V('payee'))".repeat(2));
