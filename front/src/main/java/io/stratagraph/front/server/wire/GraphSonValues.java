@@ -89,7 +89,7 @@ final class GraphSonValues {
             case "g:Double" -> GraphSonNumbers.parseDouble(toText(content));
             case "gx:BigDecimal" -> GraphSonNumbers.parseDecimal(toText(content));
             case "gx:Char" -> parseCharacter(toText(content));
-            case "gx:ByteBuffer" -> ByteBuffer.wrap(Base64.getDecoder().decode(toText(content)));
+            case "gx:ByteBuffer" -> parseBytes(toText(content));
             case "g:UUID" -> parseUuid(toText(content));
             case "gx:InetAddress" -> InetAddress.ofLiteral(toText(content));
             case "g:Class" -> AllowedClasses.findClass(toText(content));
@@ -180,6 +180,15 @@ final class GraphSonValues {
             throw new IllegalArgumentException("expected one character, not " + text.length());
         }
         return text.charAt(0);
+    }
+
+    /** {@link Base64.Decoder} accepts missing padding and drops spare bits, so different texts would give equal bytes. */
+    private static ByteBuffer parseBytes(String text) {
+        byte[] bytes = Base64.getDecoder().decode(text);
+        if (!Base64.getEncoder().encodeToString(bytes).equals(text)) {
+            throw new IllegalArgumentException("expected Base64 with padding, and with spare bits of zero");
+        }
+        return ByteBuffer.wrap(bytes);
     }
 
     /** {@link UUID#fromString} pads a short group of digits and truncates a long one. */

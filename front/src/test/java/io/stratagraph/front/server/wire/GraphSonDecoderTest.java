@@ -38,6 +38,9 @@ class GraphSonDecoderTest {
             g:Date        | 1.5
             g:UUID        | "123456789-123-1234-1234-123456789abc"
             gx:Char       | "ab"
+            gx:ByteBuffer | "user121"
+            gx:ByteBuffer | "user120"
+            gx:ByteBuffer | "user121="
             g:Map         | ["key"]
             g:List        | 1
             g:Vertex      | 1
@@ -53,6 +56,7 @@ class GraphSonDecoderTest {
     @CsvSource(delimiter = '|', quoteCharacter = '\'', textBlock = """
             g:Int64       | "9007199254740993" | Long 9007199254740993
             g:Int32       | 19.0               | Integer 19
+            gx:ByteBuffer | "user120="         | HeapByteBuffer java.nio.HeapByteBuffer[pos=0 lim=5 cap=5]
             gx:BigInteger | 1e+21              | BigInteger 1000000000000000000000
             gx:BigDecimal | "1.50"             | BigDecimal 1.50
             g:Float       | 0.1                | Float 0.1
