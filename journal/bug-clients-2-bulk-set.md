@@ -14,3 +14,6 @@ is no request type.
 **Cost.** GraphSON requests can no longer contain `g:BulkSet`, `g:Traverser`, `g:Tree` or metrics.
 
 **Test.** `GraphSonDecoderTest.refusesAValueAndNamesItsType`.
+
+An independent model that tested the stock drivers found that this refuses `within()` of a `cap()` result from Java over GraphSON, which 0.2.0 ran. It stays: the decoder
+creates a value before it knows the predicate around it, and nested bulks would multiply any bound per set.

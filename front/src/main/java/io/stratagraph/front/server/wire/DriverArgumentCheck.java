@@ -29,6 +29,9 @@ public final class DriverArgumentCheck {
     /** Whether an object without a serializer, or inside a plain object, arrives as the map of its fields. */
     private final boolean sendsFieldsAsMap;
 
+    /** Whether {@code toLong()} arrives as a map outside a plain object too. */
+    private final boolean sendsLongAsMap;
+
     /** Whether any {@code Set} arrives as an empty map. */
     private final boolean sendsSetAsMap;
 
@@ -46,6 +49,7 @@ public final class DriverArgumentCheck {
         this.overflowsDecimals = isDotNet && isBinary;
         this.wrapsSetOperands = isDotNet && !isBinary;
         this.sendsFieldsAsMap = isJavaScript;
+        this.sendsLongAsMap = isJavaScript && isBinary;
         this.keepsOptionOrder = driver.language() != DriverProfile.Language.GO;
         // Release 3.8 added both types to GraphBinary.
         this.sendsSetAsMap = isJavaScript && !(isBinary && driver.readsOffsetDateTime());
@@ -106,6 +110,11 @@ public final class DriverArgumentCheck {
     }
 
     private void checkValue(@Nullable Object value) {
+        checkValue(value, false);
+    }
+
+    /** {@code isInMap} tells whether {@code value} is part of a map, which may have been a plain object. */
+    private void checkValue(@Nullable Object value, boolean isInMap) {
         switch (value) {
             case Bytecode traversal -> traversal.getStepInstructions().forEach(this::checkStep);
             case ConnectiveP<?> connective -> checkValue(connective.getPredicates());
@@ -122,30 +131,34 @@ public final class DriverArgumentCheck {
                 options.getKeys().forEachRemaining(name -> checkValue(options.getProperty(name)));
             }
             case BigDecimal number when overflowsDecimals -> DotNetValues.checkDecimal(number);
-            case Collection<?> items -> items.forEach(this::checkValue);
-            case Map<?, ?> map -> checkMap(map);
+            case Collection<?> items -> items.forEach(item -> checkValue(item, isInMap));
+            case Map<?, ?> map -> checkMap(map, isInMap);
             case null, default -> {}
         }
     }
 
     private void checkStep(Bytecode.Instruction step) {
         isMutating |= Statement.MUTATING_STEPS.contains(step.getOperator());
-        checkValue(JavaScriptSetCheck.listValues(step));
+        List<@Nullable Object> values = JavaScriptSetCheck.listValues(step);
+        for (int index = 0; index < values.size(); index++) {
+            Object value = values.get(index);
+            checkValue(value, step.getArguments()[index] instanceof Map && !(value instanceof Map));
+        }
     }
 
-    private void checkMap(Map<?, ?> map) {
+    private void checkMap(Map<?, ?> map, boolean isInMap) {
         if (sendsFieldsAsMap && DRIVER_OBJECT_FIELDS.contains(map.keySet())) {
             throw StratagraphException.invalidRequest(
                     "the JavaScript driver sends a token or a traversal inside a plain object as the map of its fields; pass a Map in place of the object");
         }
-        if (sendsFieldsAsMap
+        if ((sendsLongAsMap || (sendsFieldsAsMap && isInMap))
                 && map.size() == 1
                 && map.get("value") instanceof String text
                 && INTEGER.matcher(text).matches()) {
             throw StratagraphException.invalidRequest(
-                    "the JavaScript driver sends toLong() over GraphBinary, or inside a plain object, as the map {value: digits}; pass a number or a BigInt, or write such a map as a literal in a script");
+                    "the JavaScript driver sends toLong() over GraphBinary, or inside a plain object, as the map {value: digits}; pass a number, a BigInt over GraphBinary or only Maps over GraphSON, or write such a map as a literal in a script");
         }
-        checkValue(map.keySet());
-        checkValue(map.values());
+        checkValue(map.keySet(), true);
+        checkValue(map.values(), true);
     }
 }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.Merge;
+import org.apache.tinkerpop.gremlin.process.traversal.Scope;
 import org.apache.tinkerpop.gremlin.structure.Column;
 import org.jspecify.annotations.Nullable;
 
@@ -23,20 +24,7 @@ final class LiteralFlow {
     private static final long MAX_VISIT_COUNT = 10_000_000;
 
     private static final Set<String> PASSING_STEPS = Set.of(
-            "aggregate",
-            "as",
-            "barrier",
-            "by",
-            "dedup",
-            "filter",
-            "identity",
-            "limit",
-            "not",
-            "order",
-            "range",
-            "sideEffect",
-            "skip",
-            "where");
+            "aggregate", "as", "barrier", "by", "dedup", "filter", "identity", "not", "order", "sideEffect", "where");
 
     /** The steps whose children start with their input. */
     private static final Set<String> PARENT_STEPS =
@@ -122,6 +110,7 @@ final class LiteralFlow {
         return switch (operator) {
             case "inject", "constant" -> arguments;
             case "unfold" -> unfoldValues(input);
+            case "limit", "range", "skip" -> sliceLists(operator, arguments, input);
             case "flatMap", "local", "map" -> childResults;
             case "select" -> arguments.size() == 1 ? followSelection(arguments.getFirst(), input) : List.of();
             default -> PASSING_STEPS.contains(operator) ? input : List.of();
@@ -142,6 +131,28 @@ final class LiteralFlow {
             }
         }
         return selected;
+    }
+
+    /** Applies a local range to the lists of {@code input}. Other values, and any other range, pass unchanged. */
+    private static List<@Nullable Object> sliceLists(
+            String operator, List<@Nullable Object> arguments, List<@Nullable Object> input) {
+        if (arguments.size() < 2
+                || arguments.getFirst() != Scope.local
+                || !(arguments.get(1) instanceof Number first && arguments.getLast() instanceof Number last)) {
+            return input;
+        }
+        long start = operator.equals("limit") ? 0 : first.longValue();
+        long end = operator.equals("skip") || last.longValue() < 0 ? Long.MAX_VALUE : last.longValue();
+        List<@Nullable Object> slices = new ArrayList<>();
+        for (Object value : input) {
+            if (value instanceof List<?> items) {
+                int endIndex = Math.clamp(end, 0, items.size());
+                slices.add(items.subList(Math.clamp(start, 0, endIndex), endIndex));
+            } else {
+                slices.add(value);
+            }
+        }
+        return slices;
     }
 
     private static List<@Nullable Object> unfoldValues(List<@Nullable Object> input) {

@@ -25,6 +25,7 @@ import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DriverArgumentCheckTest {
     private static final String JAVASCRIPT = "app Gremlin-Javascript.3.7.4";
@@ -33,6 +34,9 @@ class DriverArgumentCheckTest {
 
     /** What the JavaScript driver sends for a {@code Set}. */
     private static final Map<Object, Object> EMPTY_MAP = Map.of();
+
+    /** What it sends for {@code toLong(5)} over GraphBinary, or inside a plain object. */
+    private static final Map<Object, Object> LONG_MAP = Map.of("value", "5");
 
     private static final Map<String, Object> ROW = Map.of("tags", EMPTY_MAP);
 
@@ -166,11 +170,36 @@ class DriverArgumentCheckTest {
                         .addV()
                         .property("tags", __.select("row").select("tags")),
                 g.withSideEffect("keep", EMPTY_MAP).V().where(P.without("keep")),
-                g.withSideEffect("amount", Map.of("value", "5")).V(),
-                g.withSack(Map.of("value", "5")).V())) {
+                g.withSideEffect("amount", Map.of("cents", LONG_MAP)).V(),
+                g.inject(List.of(Map.of("ids", List.of(LONG_MAP)))),
+                g.mergeV(Map.of("cents", LONG_MAP)),
+                g.addV().property("amount", Map.of("cents", LONG_MAP)),
+                g.withSack(Map.of("cents", LONG_MAP)).V())) {
             assertThatThrownBy(() -> checkTraversal(traversal), "%s", traversal)
                     .hasMessageContaining("the JavaScript driver sends");
         }
+    }
+
+    @Test
+    void refusesTheMapOfALongOutsideAnotherMapOnlyOverGraphBinary() {
+        for (Object gremlin : List.of(
+                g.withSideEffect("amount", LONG_MAP).V().asAdmin().getBytecode(),
+                g.withSack(LONG_MAP).V().asAdmin().getBytecode(),
+                g.inject(List.of(LONG_MAP)).unfold().mergeV().asAdmin().getBytecode(),
+                "g.mergeV([:]).option(onMatch, update)")) {
+            Map<String, ?> bindings = Map.of("update", LONG_MAP);
+            assertThatThrownBy(() -> checkBinaryRequest(JAVASCRIPT, gremlin, bindings), "%s", gremlin)
+                    .hasMessageContaining("sends toLong()");
+            assertThatCode(() -> checkRequest(JAVASCRIPT, gremlin, bindings)).doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void acceptsARowOfJavaScriptWithOnlyDigitsUnderTheKeyValue() {
+        assertThatCode(() -> checkBinaryRequest(
+                        JAVASCRIPT, "g.inject(rows).unfold().mergeV()", Map.of("rows", List.of(LONG_MAP))))
+                .doesNotThrowAnyException();
     }
 
     @Test

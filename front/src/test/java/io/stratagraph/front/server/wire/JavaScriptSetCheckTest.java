@@ -21,6 +21,8 @@ class JavaScriptSetCheckTest {
             List.of(Map.of("matches", List.of(Map.of()))),
             "matchRows",
             List.of(Map.of("match", Map.of())),
+            "triples",
+            List.of(List.of(Map.of("name", "a"), Map.of(), Map.of("name", "b"))),
             "wholeRows",
             List.of(Map.of("name", "a")));
 
@@ -62,6 +64,11 @@ class JavaScriptSetCheckTest {
                 "g.inject(rows).unfold().as('r').sack(assign).by(select('lost')).select('r').mergeV(sack())",
                 "g.inject(rows).unfold().as('r').project('name').as('m').by(select('lost').select('name')).select('r').mergeV(select('m'))",
                 "g.inject(rows).unfold().as('r').project('name').by(where(select('lost').select('name')).constant('a')).mergeV()",
+                "g.inject(triples).unfold().mergeV(limit(local, 2).unfold())",
+                "g.inject(triples).unfold().mergeV(limit(local, -1).unfold())",
+                "g.inject(triples).unfold().mergeV(range(local, 1, 2).unfold())",
+                "g.inject(triples).unfold().mergeV(range(local, 1, -1).unfold())",
+                "g.inject(triples).unfold().mergeV(skip(local, 1).unfold())",
                 "g.addV().property('tags', constant(lost))"
             })
     void refusesAnEmptyMapThatReachesAMergeOrAProperty(String script) {
@@ -89,6 +96,9 @@ class JavaScriptSetCheckTest {
                 "g.inject(rows).unfold().as('r').select('whole').select('name').as('name').select('r').select('lost').as('p').mergeV(project('name', 'kind').by(select('name')).by(constant('k'))).option(onCreate, select('p'))",
                 "g.inject(rows).unfold().as('r').where(select('lost').count(local).is(0)).mergeV(project('name').by(select('whole').select('name')))",
                 "g.inject(rows).unfold().as('r').choose(select('lost').count(local).is(0), mergeV(project('name').by(select('r').select('whole').select('name'))))",
+                "g.inject(triples).unfold().mergeV(limit(local, 1).unfold()).option(onMatch, range(local, 1, 2).unfold())",
+                "g.inject(triples).unfold().mergeV(range(local, 2, 9).unfold())",
+                "g.inject(triples).unfold().mergeV(skip(local, 2).unfold())",
                 "g.inject(rows).unfold().constant([name: 'a']).mergeV()"
             })
     void acceptsRowsWhoseEmptyMapsAreNotUsed(String script) {
