@@ -69,6 +69,12 @@ class StoredDataTest {
                 waitUntilEmpty(cluster, "g.V('marked')");
             }
             assertWholeGraph(cluster, release);
+            // A node serves even if it cannot decode this file.
+            for (String nodeName : List.of("front1", "index1")) {
+                assertThat(directory.resolve("cluster/logs/" + nodeName + ".log"))
+                        .content()
+                        .doesNotContain("Ignoring the expelled-nodes file");
+            }
         }
     }
 
