@@ -24,10 +24,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the node-to-node messages with the golden file of the wire version; {@code bin/write-wire-format} writes it. */
 class NodeWireFormatTest {
-    private static final int LAST_RELEASED_WIRE_VERSION = 3;
+    private static final int LAST_RELEASED_WIRE_VERSION = 4;
 
     /** The types that messages carry inside byte arrays. */
     private static final List<Class<?>> EMBEDDED_TYPES = List.of(
@@ -56,11 +58,11 @@ class NodeWireFormatTest {
     }
 
     /** A sealed type or an enum may gain alternatives at its end, which nodes send only under a later feature version. */
-    @Test
-    void keepsEveryLayoutOfTheLastRelease() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {3, LAST_RELEASED_WIRE_VERSION})
+    void keepsEveryReleasedLayout(int wireVersion) throws Exception {
         List<String> currentLines = describeMessages().lines().toList();
-        List<String> releasedLines =
-                Files.readAllLines(Path.of("wire-format", "version-" + LAST_RELEASED_WIRE_VERSION + ".txt"));
+        List<String> releasedLines = Files.readAllLines(Path.of("wire-format", "version-" + wireVersion + ".txt"));
 
         assertThat(releasedLines)
                 .isNotEmpty()
