@@ -115,3 +115,17 @@ Independent models that wrote none of these read their diffs.
 | `query-results.txt`, `local(addV('copy'))` | The old row was wrong: TinkerGraph 3.8.1, which the reviewer ran, returns `[4, 4]` |
 | The fault runner's `Clients` | As strict. A retry loop became a method, with the same 60 s, and the first writes of the registers still count from before it. Its other caller repeats only the final read of `PhantomRaces` |
 | The simulator's `Clients` | Stricter. It passes the cluster map instead of the partition count, so that under feature version 3 every search must still be exact at the commit. Under earlier versions the checks are unchanged |
+
+## Tests that had not been seen to fail
+
+An independent model undid each fix, or the line that carries it, and ran the tests. None needed a repair.
+
+| Undone | Tests that failed |
+| --- | --- |
+| ba2e15c3 | `LockTableTest.findsTheSameConflictsAndWritersAsAFullSearch` |
+| 2e87d8fe, caea964b, 6b4e7a19 | All of `VerificationQueueTest`, and the three cases of `AuthenticatorTest` with queued guesses at first, displaced and known passwords |
+| 87abb83f | `WorkThrottleTest.runsOneLongPreparationAtATimeAmongHeavyQueries` |
+| 608ffc1d, then also 26af92fa and 11e61b0a | 5, 13 and 23 cases of `CsvLoaderTest` |
+| 999f4e60, 0f99c68b | The shared edge id, and the three writes that keep the counts, in `LoadAndRestoreTargetTest`. Its cases of a taken edge id and of an undisturbed restore pass either way; they guard against a fix that goes too far |
+| 0a6cfea0 | `ClusterStartTest.copyOfADirectoryDoesNotControlTheOriginal` |
+| 298af35f, 7095a145 | `IndexReadinessTest`, `ClusterStatusCommandTest` and `RocksStoreTest`. The last checks the probe's buffer, but not that the probe uses it |
