@@ -4,6 +4,7 @@ import io.stratagraph.raft.GroupConfiguration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The tally of one pre-vote or vote.
@@ -103,6 +104,10 @@ final class Election {
         if (configuration.isVoter(voter) && (required == Message.ANY_INCARNATION || required == incarnation)) {
             grants.put(voter, new Grant(incarnation, isActive, isIntact));
         }
+    }
+
+    void discardGrants(Predicate<String> voterFilter) {
+        grants.keySet().removeIf(voterFilter);
     }
 
     boolean hasActiveMajority() {

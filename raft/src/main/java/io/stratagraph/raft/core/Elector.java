@@ -248,7 +248,10 @@ final class Elector {
                 && log.getLastPosition().compareTo(log.getHardState().voteFloor()) >= 0;
     }
 
-    /** Starts a pre-vote or repeats its requests. Grants are kept across repeats, so slow voters still count. */
+    /**
+     * Starts a pre-vote or repeats its requests. Grants are kept across repeats, so slow voters still count. Those of silent
+     * voters are discarded, because a waiver is valid only if the grants are exactly those of its survivors.
+     */
     private void sendPreVote() {
         hasLeaderContact = false;
         lastContact = null;
@@ -256,10 +259,11 @@ final class Elector {
                 preVoteAttemptCount + 1,
                 replica.isActive() ? Timing.MAX_ACTIVE_PRE_VOTE_RETRY_TICKS : Timing.MAX_PRE_VOTE_RETRY_TICKS);
         campaignTick = currentTick + preVoteAttemptCount + effects.getRandomInt(2);
-        startPreVote(
-                election != null && election.isPreVote()
-                        ? election
-                        : Election.createPreVote(replica.getTerm() + 1, replica.getConfiguration()));
+        Election preVote = election != null && election.isPreVote()
+                ? election
+                : Election.createPreVote(replica.getTerm() + 1, replica.getConfiguration());
+        preVote.discardGrants(waivers::isSilent);
+        startPreVote(preVote);
     }
 
     private void startPreVote(Election preVote) {

@@ -98,6 +98,21 @@ class LostMajorityTest {
     }
 
     @Test
+    void waiverAppliesToVoterThatGrantedPreVoteBeforeItFailed() {
+        ScriptedGroup restarted = new ScriptedGroup("LABCD");
+        restarted.dropMessages();
+        List.of("A", "B", "C", "D").forEach(name -> restarted.restart(name, restarted.copyDisk(name)));
+        restarted.run("ABCD");
+        restarted.run("ABC");
+        assertThat(restarted.findLeaders("ABCD")).isEmpty();
+
+        List.of("L", "D")
+                .forEach(name -> restarted.getReplica("A").waiveVoter(name, restarted.describeSurvivors("ABC")));
+        restarted.run("ABC");
+        assertThat(restarted.findLeaders("ABC")).containsExactly("A");
+    }
+
+    @Test
     void waiverAndAcceptanceExpire() {
         group.restart("A", group.copyDisk("A"));
         group.run("B");
