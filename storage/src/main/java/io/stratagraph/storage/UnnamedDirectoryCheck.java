@@ -51,7 +51,7 @@ final class UnnamedDirectoryCheck implements Consumer<ClusterMap> {
                 .toList();
         if (!assignedPartitions.containsAll(storedPartitions) && !storedPartitions.containsAll(assignedPartitions)) {
             String message =
-                    "The data directory holds partitions=%s, but node=%s has partitions=%s. Correct --data-directory or --name; nothing was deleted. If both are right, empty the directory."
+                    "The data directory holds partitions=%s, but node=%s has partitions=%s. Correct --data-directory or --name; nothing was deleted. If both are right, move the directory aside and start with an empty one. Do not delete it: it may hold the replicas of another node or cluster."
                             .formatted(storedPartitions, nodeName, assignedPartitions);
             runtime.failNode(message, null);
             throw new IllegalStateException(message);

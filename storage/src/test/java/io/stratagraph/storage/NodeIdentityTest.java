@@ -64,7 +64,10 @@ class NodeIdentityTest {
         }
 
         assertThat(first.startUntilFailure(machine, name))
-                .contains(second.machines.get("storage2").getAddress().toString(), "nothing was deleted");
+                .contains(
+                        second.machines.get("storage2").getAddress().toString(),
+                        "nothing was deleted",
+                        "move the directory aside");
 
         machine.wipeDisk();
         first.startUntilReady(machine, name);
@@ -145,8 +148,12 @@ class NodeIdentityTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, belongs to node=storage6", "true, holds partitions="})
-    void refusesTheDirectoryOfAnotherNodeAndKeepsItsReplicas(boolean lacksIdentityFile, String expectedMessage) {
+    @CsvSource({
+        "false, belongs to node=storage6, nothing was changed",
+        "true, holds partitions=, move the directory aside"
+    })
+    void refusesTheDirectoryOfAnotherNodeAndKeepsItsReplicas(
+            boolean lacksIdentityFile, String expectedMessage, String expectedAdvice) {
         List<Integer> groupIds = first.nodes.get("storage6").getRaftHost().getStoredGroupIds();
         SimulatedNode machine = first.crashNode("storage5");
         machine.restoreDisk(first.crashNode("storage6").captureDisk());
@@ -154,7 +161,8 @@ class NodeIdentityTest {
             deleteIdentity(machine);
         }
 
-        assertThat(first.startUntilFailure(machine, "storage5")).contains(expectedMessage, "node=storage5");
+        assertThat(first.startUntilFailure(machine, "storage5"))
+                .contains(expectedMessage, "node=storage5", expectedAdvice);
 
         assertThat(first.startNode(machine, "storage6").getRaftHost().getStoredGroupIds())
                 .isNotEmpty()

@@ -96,7 +96,7 @@ final class DirectoryOrigin {
             onAccepted.run();
         } else if (Collections.frequency(verdicts, Verdict.OTHER_CLUSTER) > verdicts.size() / 2) {
             runtime.failNode(
-                    "The data directory of node=%s belongs to a cluster with metadata replicas at addresses=%s, unlike those of --metadata=%s. Correct --data-directory or --metadata; nothing was deleted. If both are right, empty the directory."
+                    "The data directory of node=%s belongs to a cluster with metadata replicas at addresses=%s, unlike those of --metadata=%s. Correct --data-directory or --metadata; nothing was deleted. If both are right, move the directory aside and start with an empty one. Do not delete it: it holds the data of that cluster."
                             .formatted(config.name(), storedAddresses, config.metadataVoters()),
                     null);
         } else {
