@@ -9,6 +9,8 @@ import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.protocol.admin.RepairReport;
 import io.stratagraph.protocol.admin.VerificationReport.Replica;
+import io.stratagraph.protocol.cluster.NodeStatus;
+import io.stratagraph.protocol.cluster.PeerMonitor;
 import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.index.IntentBatch;
 import io.stratagraph.simulation.SimulatedNode;
@@ -59,6 +61,23 @@ class IndexRepairTest {
     }
 
     @Test
+    void keepsReplicaWhileAnotherFrontServerReachesOnlyIt() {
+        Front otherFront = addFrontCutOffFrom(List.of(otherReplica));
+
+        assertRepairFails("front servers=[front2]");
+
+        assertThat(cluster.getCount(replica, "rebuilds")).isZero();
+        assertThat(otherFront.find("initial7")).containsExactly(7L);
+    }
+
+    @Test
+    void rebuildsReplicaThatAnotherFrontServerDoesNotUse() {
+        addFrontCutOffFrom(List.of(replica, otherReplica));
+
+        assertThat(front.repair().rebuilt()).extracting(Replica::node).containsExactly("index1");
+    }
+
+    @Test
     void reportsStalledRebuildAndKeepsTheOtherReplica() {
         addWrongPosting(otherReplica);
         cluster.hold(IndexMethods.SCAN_POSTINGS, message -> message.getSource().equals(replica));
@@ -87,6 +106,15 @@ class IndexRepairTest {
 
         assertThatThrownBy(() -> cluster.simulation.await(repair)).hasMessageContaining("disconnected");
         assertThat(cluster.getCount(replica, "rebuilds")).isZero();
+    }
+
+    private Front addFrontCutOffFrom(List<SimulatedNode> indexNodes) {
+        Front added = cluster.addFront(false);
+        cluster.simulation.getNetwork().partition(List.of(added.node), indexNodes);
+        PeerMonitor monitor = new PeerMonitor(added.runtime, added.view);
+        added.view.start(() -> new NodeStatus(true, List.of(), 0, List.of(), 0, 0, monitor.getFailingLinks()));
+        cluster.runForSeconds(10);
+        return added;
     }
 
     private void assertRepairFails(String expectedError) {

@@ -1,7 +1,11 @@
 package io.stratagraph.front.admin.index;
 
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.cluster.ClusterStatus;
 import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.MetadataProtocol;
+import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.protocol.cluster.PeerLink;
 import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.index.KeyRanges;
 import io.stratagraph.protocol.index.ReplicaStatus;
@@ -11,10 +15,12 @@ import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
-/** Rebuilds one index replica, unless that would leave a shard of several replicas without one that serves. */
+/** Rebuilds one index replica, unless that would leave a shard of several replicas without one that serves a front server. */
 final class ReplicaRebuilder {
     private static final long POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long STALL_TIMEOUT_SECONDS = 60;
@@ -48,19 +54,55 @@ final class ReplicaRebuilder {
                 .filter(name -> !name.equals(nodeName))
                 .toList();
         return view.getTimestamp()
-                .thenCompose(timestamp -> Futures.collectAll(otherNames.stream()
-                                .map(name -> probeSearch(shardId, name, timestamp))
-                                .toList())
-                        .thenCompose(results -> results.isEmpty() || results.contains(true)
-                                ? CompletableFuture.completedFuture(false)
-                                : probeSearch(shardId, nodeName, timestamp)))
-                .thenAccept(isLastServing -> {
-                    if (isLastServing) {
-                        throw StratagraphException.retryable(
-                                "Not rebuilt, because none of the other replicas=%s serves shard=%d"
-                                        .formatted(otherNames, shardId));
-                    }
-                });
+                .thenCompose(timestamp -> listServingReplicas(shardId, otherNames, timestamp)
+                        .thenCompose(servingNames -> listDependentFronts(nodeName, servingNames))
+                        .thenCompose(frontNames -> otherNames.isEmpty() || frontNames.isEmpty()
+                                ? CompletableFuture.completedFuture(null)
+                                : probeSearch(shardId, nodeName, timestamp).thenAccept(isServing -> {
+                                    if (isServing) {
+                                        throw StratagraphException.retryable(
+                                                "Not rebuilt, because none of the other replicas=%s serves shard=%d to front servers=%s"
+                                                        .formatted(otherNames, shardId, frontNames));
+                                    }
+                                })));
+    }
+
+    private CompletableFuture<List<String>> listServingReplicas(int shardId, List<String> names, long timestamp) {
+        return Futures.collectAll(names.stream()
+                        .map(name -> probeSearch(shardId, name, timestamp))
+                        .toList())
+                .thenApply(results -> IntStream.range(0, names.size())
+                        .filter(results::get)
+                        .mapToObj(names::get)
+                        .toList());
+    }
+
+    /**
+     * Returns this front server if {@code servingNames} is empty, and otherwise the other front servers whose heartbeats say
+     * that they reach {@code nodeName} but none of {@code servingNames}.
+     */
+    private CompletableFuture<List<String>> listDependentFronts(String nodeName, List<String> servingNames) {
+        String ownName = view.getConfig().name();
+        if (servingNames.isEmpty()) {
+            return CompletableFuture.completedFuture(List.of(ownName));
+        }
+        return fetchStatus()
+                .thenApply(status -> status.reports().stream()
+                        .filter(report -> report.node().role() == NodeRole.FRONT && report.isUp())
+                        .filter(report -> {
+                            List<String> unreachedNames = Objects.requireNonNull(report.findStatus()).links().stream()
+                                    .map(PeerLink::peerName)
+                                    .toList();
+                            return unreachedNames.containsAll(servingNames) && !unreachedNames.contains(nodeName);
+                        })
+                        .map(report -> report.node().name())
+                        .filter(name -> !name.equals(ownName))
+                        .toList());
+    }
+
+    @SuppressWarnings("NullAway") // null is the only value of Void.
+    private CompletableFuture<ClusterStatus> fetchStatus() {
+        return view.callAcrossLeaders(MetadataProtocol.GET_STATUS, null);
     }
 
     /** Returns whether the replica has all ready indexes and serves a search at {@code timestamp}, for which it must reach storage. */
