@@ -12,6 +12,9 @@ import java.util.zip.CRC32C;
 
 /** A small file of the data directory that holds one value and its CRC-32C, and is replaced atomically. */
 final class RecordFile<T> {
+    /** Far above any stored value. A larger file counts as damaged and is not read, since it could exhaust the heap. */
+    private static final int MAX_FILE_BYTES = 4 << 20;
+
     private final NodeRuntime runtime;
     private final String name;
     private final Codec<T> codec;
@@ -35,6 +38,9 @@ final class RecordFile<T> {
             return Optional.empty();
         }
         try (DiskFile file = runtime.getDisk().open(name)) {
+            if (file.getSize() > MAX_FILE_BYTES) {
+                throw checksumError.get();
+            }
             byte[] content = new byte[Math.toIntExact(file.getSize())];
             file.read(0, content, 0, content.length);
             byte[] payload = Arrays.copyOf(content, Math.max(0, content.length - Integer.BYTES));
