@@ -85,6 +85,15 @@ public final class ClusterNode {
         return machine.isRunning() && readiness.getAsBoolean();
     }
 
+    /** Returns whether the last process has a cluster id, and a disk that names metadata voters beyond {@code --metadata}. */
+    public boolean canUseStoredVoters() {
+        boolean hasStoredVoters = getRole() == NodeRole.STORAGE
+                ? storage != null && !storage.listGroups().isEmpty()
+                : getRuntime().getDisk().listFiles().contains("expelled-nodes");
+        return hasStoredVoters
+                && getRuntime().getRpc().getMembership().getClusterId().isAssigned();
+    }
+
     /** Returns the running process of a front server, or null. */
     public @Nullable FrontProcess findFront() {
         return machine.isRunning() ? front : null;

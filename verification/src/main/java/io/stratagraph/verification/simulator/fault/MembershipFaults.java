@@ -70,10 +70,13 @@ final class MembershipFaults {
                 .allMatch(node -> node.equals(victim) || leavingNodes.contains(node));
     }
 
-    /** A process keeps the list with which it started, and needs one of its nodes until it has a cluster map. */
+    /** A process keeps the list with which it started, and needs one of its nodes until it has a cluster id and stored voters. */
     private boolean hasStartingPeer(ClusterNode victim) {
         return cluster.getNodes().stream()
-                .anyMatch(node -> !node.equals(victim) && node.getMachine().isRunning() && !node.isReady());
+                .anyMatch(node -> !node.equals(victim)
+                        && node.getMachine().isRunning()
+                        && !node.isReady()
+                        && !node.canUseStoredVoters());
     }
 
     private ClusterNode findRemainingStorageNode(ClusterNode victim) {
