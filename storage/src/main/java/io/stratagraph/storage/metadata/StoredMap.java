@@ -34,13 +34,17 @@ final class StoredMap {
         offeredMap = ClusterMap.chooseNewer(offeredMap, offer);
     }
 
-    /** A map that gives this node other replicas or changes a decommission is flushed at once, and any other with the next checkpoint. */
+    /**
+     * The first map, and one that gives this node other replicas or changes a decommission, is flushed at once. Any other is
+     * flushed with the next checkpoint.
+     */
     void storeIfConfirmed(ClusterMap next) {
         if (!next.recovery().isMapConfirmed()) {
             return;
         }
         store.write(new WriteBatch().put(key, new MetadataState(0, 0, next).toBytes()));
-        if (!listOwnPartitions(next).equals(listOwnPartitions(map))
+        if (!map.isPlaced()
+                || !listOwnPartitions(next).equals(listOwnPartitions(map))
                 || !next.decommissions().equals(map.decommissions())) {
             store.flush();
         }
