@@ -10,9 +10,12 @@ four copies of the edge into new memory, and no other work for that read. A repl
 1.2 s more, so the refusal is the documented one. `bin/test` ran ten classes at once, each with 3 to 17 JVMs that sized their compiler and
 collector threads for most of 32 cores; the load average reached 177.
 
-**Fix.** The test keeps its inputs, limits and assertions, and resends nothing. It and four classes like it are tagged `large`, and run after the others, three at a time on 32
+**Fix.** The test keeps its inputs, limits and assertions, and resends nothing. It and six other classes are tagged `large`, and run after the others, four at a time on 32
 cores. The nodes of the other classes start without the optimizing compiler, as clusters with more nodes than cores always did. For `BackupTest` and `IndexCommandsTest`
 that took the CPU time from 284 s to 157 s, Maven included.
+
+**Failed attempt.** The two Gherkin classes first ran without that compiler too. Their longest scenario then took 12 s instead of 6 s, and timed out at a load average of 200.
+In that run, which shared the host with seven other workloads, three more classes got the same refusal, and two examples missed their 120 s.
 
 **Not done.** The front server cancels a read whose replica falls silent even if there is no other replica, so the work is repeated, and two short
 stalls count as one long one. Keeping the call would raise the tolerated stall by less than a second, and would need another way to notice a call

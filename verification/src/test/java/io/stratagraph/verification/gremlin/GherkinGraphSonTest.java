@@ -8,6 +8,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** {@link GherkinTest} with GraphSON. It is a class of its own so that the two run in parallel. */
 @Tag("cluster")
+@Tag("large")
 class GherkinGraphSonTest {
     @Test
     void passesEveryScenarioThatIsNotListed(@TempDir Path directory) throws Exception {

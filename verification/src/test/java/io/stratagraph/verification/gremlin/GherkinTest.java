@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs TinkerPop's Gherkin suite through the stock Java driver on a running cluster. */
 @Tag("cluster")
+@Tag("large")
 class GherkinTest {
     private static final String EXCLUDED_TAGS =
             "not @GraphComputerOnly and not @AllowNullPropertyValues and not @StepRead and not @StepWrite";
