@@ -36,13 +36,13 @@ final class DropGuard {
     }
 
     static StratagraphException createRefusal(List<String> lostEntries, boolean keepExisting) {
-        return StratagraphException.invalidRequest(("Nothing was changed, because the schema would drop:\n  %s\n"
-                        + "To drop these entries, run `schema apply` with --allow-drop. To keep them, %s")
-                .formatted(
-                        String.join("\n  ", lostEntries),
-                        keepExisting
-                                ? "remove the entries that replace them from the file"
-                                : "add them to the file or use --keep-existing"));
+        return StratagraphException.invalidRequest(
+                ("Nothing was changed, because the schema would drop:\n  %s\n" + "To drop these entries, %s")
+                        .formatted(
+                                String.join("\n  ", lostEntries),
+                                keepExisting
+                                        ? "run `schema apply` with --allow-drop. To keep them, remove the entries that replace them from the file"
+                                        : "repeat the command with --allow-drop. To keep them in `schema apply`, add them to the file or use --keep-existing"));
     }
 
     /** The change that began the replacement had the consent. */

@@ -25,6 +25,13 @@ class DropGuardTest {
         assertThat(listLostEntries(PLAIN, UNIQUE, true)).isEmpty();
     }
 
+    /** A restore gets the same refusal, and has neither a schema file nor {@code --keep-existing}. */
+    @Test
+    void refusalAppliesToEveryCommandThatReplacesTheSchema() {
+        assertThat(DropGuard.createRefusal(List.of("text index account.email"), false))
+                .hasMessageContainingAll("repeat the command with --allow-drop", "To keep them in `schema apply`");
+    }
+
     @Test
     void changingTypeNeedsConsentOnlyWithKeepExisting() {
         assertThat(listLostEntries(TEXT, PLAIN, false)).isEmpty();
