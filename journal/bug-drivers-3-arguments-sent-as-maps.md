@@ -33,5 +33,8 @@ An independent model that tested that rule found four more spellings that update
 `SelectionFlow` now counts a selection only if the match may depend on it: a value stays dependent until a constant or an independent label replaces it. Seven such programs
 of `JavaScriptSetCheckTest` were refused before, and thirteen new ones that hide the dependence stay refused.
 
+An independent model that tested the stock drivers still updated every vertex with a list of lost matches behind `coalesce()`, `union()`, `choose()`, `optional()`, `fold()`
+or `tail(local)`, since only the key of an empty map itself counted. The key of a list with one now counts too. Those spellings are rows of the same test.
+
 **Open.** After a step that can recover an earlier value, such as `aggregate()` or `path()`, every earlier selection still counts. The refusal applies nothing, while a lost
 match overwrites every vertex. `acceptsAnEmptyMapThatIsAggregatedBeforeAComputedMatch` is expected to fail.

@@ -34,6 +34,7 @@ final class JavaScriptSetCheck {
 
     private final Map<?, ?> suspectedMap;
     private final Set<@Nullable Object> keysOfSuspectedMaps = new HashSet<>();
+    private final Set<@Nullable Object> keysOfSuspectedLists = new HashSet<>();
     private final Set<@Nullable Object> keysOfUsedValues = new HashSet<>();
     private boolean hasSuspectedMap;
 
@@ -101,7 +102,8 @@ final class JavaScriptSetCheck {
         LiteralFlow flow = new LiteralFlow(traversal);
         if (flow.mergeCriteria.stream().anyMatch(suspectedMap::equals)
                 || !Collections.disjoint(
-                        flow.computedMerges, new SelectionFlow(traversal, keysOfSuspectedMaps).dependentMerges)) {
+                        flow.computedMerges,
+                        new SelectionFlow(traversal, keysOfSuspectedMaps, keysOfSuspectedLists).dependentMerges)) {
             throw createRefusal();
         }
         checkValue(flow.propertyValues, true);
@@ -123,12 +125,19 @@ final class JavaScriptSetCheck {
                 map.forEach((key, item) -> {
                     if (suspectedMap.equals(item)) {
                         keysOfSuspectedMaps.add(key);
+                    } else if (hasSuspectedItem(item)) {
+                        keysOfSuspectedLists.add(key);
                     }
                     checkValue(item, isPropertyValue);
                 });
             }
             case null, default -> {}
         }
+    }
+
+    private boolean hasSuspectedItem(@Nullable Object value) {
+        return value instanceof Collection<?> items
+                && items.stream().anyMatch(item -> suspectedMap.equals(item) || hasSuspectedItem(item));
     }
 
     private void checkStep(Bytecode.Instruction step) {

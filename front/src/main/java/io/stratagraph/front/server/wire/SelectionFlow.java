@@ -25,20 +25,25 @@ final class SelectionFlow {
     final Set<Bytecode.Instruction> dependentMerges = Collections.newSetFromMap(new IdentityHashMap<>());
 
     private final Set<@Nullable Object> keys;
+
+    /** The keys of lists, whose selection counts before {@code unfold()} too. */
+    private final Set<@Nullable Object> listKeys;
+
     private final Set<@Nullable Object> labels = new HashSet<>();
     private final Set<@Nullable Object> dependentLabels = new HashSet<>();
 
     /** The keys of computed maps, which {@code select()} prefers to labels of the same name. */
     private final Set<@Nullable Object> computedKeys = new HashSet<>();
 
-    /** Counts selections of dependent labels, and of {@link #keys} unless only unfolded, outside {@code onCreate} and {@code onMatch}. */
+    /** Counts selections of dependent labels and lists, and of {@link #keys} unless only unfolded, outside {@code onCreate} and {@code onMatch}. */
     private int selectionCount;
 
     private int mergeOptionDepth;
     private boolean hasIndirectStep;
 
-    SelectionFlow(Bytecode traversal, Set<@Nullable Object> keys) {
+    SelectionFlow(Bytecode traversal, Set<@Nullable Object> keys, Set<@Nullable Object> listKeys) {
         this.keys = keys;
+        this.listKeys = listKeys;
         followTraversal(traversal, false);
     }
 
@@ -88,7 +93,9 @@ final class SelectionFlow {
         for (Object key : arguments) {
             if (mergeOptionDepth == 0
                     && key instanceof String
-                    && (dependentLabels.contains(key) || (!isUnfolded && keys.contains(key)))) {
+                    && (dependentLabels.contains(key)
+                            || listKeys.contains(key)
+                            || (!isUnfolded && keys.contains(key)))) {
                 selectionCount++;
             }
         }

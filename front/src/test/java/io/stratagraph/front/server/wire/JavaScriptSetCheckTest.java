@@ -69,6 +69,13 @@ class JavaScriptSetCheckTest {
                 "g.inject(triples).unfold().mergeV(range(local, 1, 2).unfold())",
                 "g.inject(triples).unfold().mergeV(range(local, 1, -1).unfold())",
                 "g.inject(triples).unfold().mergeV(skip(local, 1).unfold())",
+                "g.inject(listRows).unfold().coalesce(select('matches'), constant([])).unfold().mergeV()",
+                "g.inject(listRows).unfold().coalesce(select('matches').unfold(), select('match')).mergeV()",
+                "g.inject(listRows).unfold().union(select('matches'), select('others')).unfold().mergeV()",
+                "g.inject(listRows).unfold().choose(select('matches'), select('matches'), constant([])).unfold().mergeV()",
+                "g.inject(listRows).unfold().optional(select('matches')).unfold().mergeV()",
+                "g.inject(listRows).unfold().select('matches').unfold().fold().unfold().mergeV()",
+                "g.inject(listRows).unfold().select('matches').tail(local, 5).unfold().mergeV()",
                 "g.addV().property('tags', constant(lost))"
             })
     void refusesAnEmptyMapThatReachesAMergeOrAProperty(String script) {
@@ -99,6 +106,7 @@ class JavaScriptSetCheckTest {
                 "g.inject(triples).unfold().mergeV(limit(local, 1).unfold()).option(onMatch, range(local, 1, 2).unfold())",
                 "g.inject(triples).unfold().mergeV(range(local, 2, 9).unfold())",
                 "g.inject(triples).unfold().mergeV(skip(local, 2).unfold())",
+                "g.inject(listRows).unfold().as('r').select('matches').unfold().as('p').mergeV(project('name').by(constant('a'))).option(onMatch, select('p'))",
                 "g.inject(rows).unfold().constant([name: 'a']).mergeV()"
             })
     void acceptsRowsWhoseEmptyMapsAreNotUsed(String script) {
