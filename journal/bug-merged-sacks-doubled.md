@@ -32,6 +32,15 @@
 - **Cost:** After `local(addV())`, a merge counts the sack per copy, as on TinkerGraph. Traversers without marks keep TinkerPop's comparison of tags.
 - **Test:** `QuerySemanticsTest`, cases "The copies of a merged traverser" and "local() splits a merged traverser".
 
+## `optional()` with `barrier()`
+
+- **Found by:** an independent model that compared this release with 0.2.0, which was right.
+- **How it showed:** Over two parallel edges, `withSack(1,sum).V(a).out().barrier().optional(out().barrier()).barrier().sack()` returned 4 instead of 2.
+  The fallback adds such barriers itself, so `optional()` with two hops also ran once per path, and timed out after a loop.
+- **Cause:** `PerInputStep` ran the child once per copy if it had any barrier, while the planner marked the copies only for barriers other than `barrier()`.
+- **Fix:** Both use one condition, so such an `optional()` gets the whole bulk, as in TinkerPop.
+- **Test:** `QuerySemanticsTest`, case "optional() keeps a merged traverser whole".
+
 ## Open: an effect in `emit()`
 
 An independent model that tested these fixes found that `emit(coin(1.0))` and `emit(identity())` give different sacks after the next barrier: 4 and 2 on two

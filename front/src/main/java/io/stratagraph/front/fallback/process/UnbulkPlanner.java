@@ -26,7 +26,6 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.map.FlatMapStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.FoldStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.GraphStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.MatchStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.NoOpBarrierStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.OrderGlobalStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.TraversalFlatMapStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.VertexStep;
@@ -277,8 +276,7 @@ final class UnbulkPlanner {
             case OptionalStep<?> optional ->
                 StepEffects.containsStep(
                         optional.getLocalChildren(),
-                        nested -> differsPerRun(nested)
-                                || (nested instanceof Barrier && !(nested instanceof NoOpBarrierStep)));
+                        nested -> differsPerRun(nested) || Steps.isComputingBarrier(nested));
             case TraversalParent parent ->
                 StepEffects.containsStep(parent.getLocalChildren(), UnbulkPlanner::differsPerRun)
                         || parent.getGlobalChildren().stream()

@@ -35,10 +35,13 @@ final class PerInputStep extends AbstractStep<Object, Object> implements Travers
         this.isOptional = original instanceof OptionalStep;
     }
 
+    /** An {@code optional()} whose barriers only merge keeps its bulk, since copies would each add the whole sack to a later merge. */
     static void rewriteStep(Step<?, ?> step) {
         if ((step instanceof LocalStep || step instanceof OptionalStep)
                 && TraversalHelper.anyStepRecursively(
-                        nested -> nested instanceof Barrier,
+                        nested -> step instanceof OptionalStep
+                                ? Steps.isComputingBarrier(nested)
+                                : nested instanceof Barrier,
                         ((TraversalParent) step).getLocalChildren().getFirst())) {
             Steps.replaceStep(step, new PerInputStep(step));
         }

@@ -11,8 +11,10 @@ import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.TraversalSideEffects;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
+import org.apache.tinkerpop.gremlin.process.traversal.step.Barrier;
 import org.apache.tinkerpop.gremlin.process.traversal.step.TraversalParent;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.FlatMapStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.NoOpBarrierStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.AbstractStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.EmptyStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.ExpandableStepIterator;
@@ -68,6 +70,11 @@ public final class Steps {
     public static boolean requestsMerging(Step<?, ?> step) {
         Traversal.Admin<?, ?> root = TraversalHelper.getRootTraversal(step.getTraversal());
         return root.getSideEffects().getSackMerger() != null || hasRequirement(root, TraverserRequirement.ONE_BULK);
+    }
+
+    /** Returns whether {@code step} is a barrier that does more than merge equal traversers. */
+    public static boolean isComputingBarrier(Step<?, ?> step) {
+        return step instanceof Barrier && !(step instanceof NoOpBarrierStep);
     }
 
     public static boolean hasRequirement(Traversal.Admin<?, ?> root, TraverserRequirement requirement) {
