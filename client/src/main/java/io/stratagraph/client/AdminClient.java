@@ -1,5 +1,8 @@
 package io.stratagraph.client;
 
+import static java.net.HttpURLConnection.HTTP_CLIENT_TIMEOUT;
+import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stratagraph.model.ClusterId;
 import io.stratagraph.model.CommandException;
@@ -49,9 +52,6 @@ public final class AdminClient {
     private static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(10);
     /** Credentials, role, a path that the server lacks, or another cluster: no other request body would fare better. */
     private static final Set<Integer> ACCESS_STATUSES = Set.of(401, 403, 404, 421);
-
-    /** What a load balancer responds with when it has lost its front server. */
-    private static final Set<Integer> GATEWAY_STATUSES = Set.of(502, 503, 504);
 
     /** Above the longest {@code evaluationTimeout} that a query can set. */
     private static final Duration QUERY_TIMEOUT = Duration.ofMinutes(61);
@@ -371,7 +371,8 @@ public final class AdminClient {
             }
         }
         String detail = "endpoint=%s responded with status=%d: %s".formatted(endpoint, response.statusCode(), message);
-        return GATEWAY_STATUSES.contains(response.statusCode())
+        // Without an error code, these come from a proxy, which may have forwarded the request or still do so.
+        return response.statusCode() >= HTTP_INTERNAL_ERROR || response.statusCode() == HTTP_CLIENT_TIMEOUT
                 ? StratagraphException.unknownOutcome(detail)
                 : new CommandException(detail);
     }

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdminClientTest {
     private record Response(int status, String body) {}
@@ -57,6 +59,13 @@ class AdminClientTest {
         responses.add(new Response(502, "<h1>502 Bad Gateway</h1>"));
         responses.add(new Response(200, "done"));
         assertThat(client.callWithRetries("load", new byte[0])).asString(UTF_8).isEqualTo("done");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {408, 500, 502, 524})
+    void reportsAnUnknownOutcomeForTheErrorOfAProxy(int status) {
+        responses.add(new Response(status, "<h1>Proxy error</h1>"));
+        assertThatThrownBy(() -> client.call("load", new byte[0])).hasMessageStartingWith("UNKNOWN_OUTCOME: ");
     }
 
     /** A listening socket that accepts nothing behaves like a paused process. */
