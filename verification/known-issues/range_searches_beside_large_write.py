@@ -1,4 +1,4 @@
-"""Writes that each search 60 ranges, beside updates of 30,000 vertices that match none of them, delay an unrelated write by over 2 s."""
+"""Writes that each search 60 ranges, beside updates of 30,000 vertices that pass another filter of each search but match none, delay an unrelated write by over 2 s."""
 import threading
 import time
 
@@ -18,7 +18,7 @@ def measure_probe_seconds(deployment, search_script):
             time.sleep(pause_seconds)
 
     arguments = [("front1", search_script, {}, 0.05, []) for _ in range(32)]
-    arguments.append(("front2", "g.V(ids).property('x', -2).count()", {"ids": VERTEX_IDS}, 1.5, []))
+    arguments.append(("front2", "g.V(ids).property('status', 'open').count()", {"ids": VERTEX_IDS}, 1.5, []))
     arguments.append(("front1", "g.addV('probe').count()", {}, 0.02, probe_seconds))
     threads = [threading.Thread(target=send_repeatedly, args=thread_arguments) for thread_arguments in arguments]
     for thread in threads:
@@ -37,7 +37,7 @@ def main():
         for start in range(0, len(VERTEX_IDS), 5_000):
             client.require_results("g.inject(ids).unfold().as('i').addV('item').property(T.id, select('i')).property('x', -1).count()",
                                    {"ids": VERTEX_IDS[start:start + 5_000]})
-        searches = ",".join(f"V().has('item', 'x', between({2 * index}, {2 * index + 1}))" for index in range(60))
+        searches = ",".join(f"V().has('item', 'x', between({2 * index}, {2 * index + 1})).has('status', 'open')" for index in range(60))
         read_script = f"g.inject(1).union({searches}).count()"
         control_seconds = measure_probe_seconds(deployment, read_script)
         assert control_seconds < 2, f"control_seconds={control_seconds} beside searches that write nothing"

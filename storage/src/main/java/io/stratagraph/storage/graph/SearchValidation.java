@@ -2,13 +2,16 @@ package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.query.SearchCondition;
 import io.stratagraph.model.query.WordTestBudget;
+import io.stratagraph.model.query.WriteIndex;
 import io.stratagraph.protocol.storage.StorageMethods;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -23,6 +26,9 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class SearchValidation {
     private static final int MAX_SLICE_CHUNK_COUNT = 4;
+
+    /** Testing fewer searches against each change costs less than sorting the changed values. */
+    private static final int MIN_INDEXED_SEARCH_COUNT = 4;
 
     private final SearchMatcher matcher;
     private final VersionedStore store;
@@ -76,12 +82,64 @@ public final class SearchValidation {
         WordTestBudget budget = WordTestBudget.createSmall();
         List<SearchCondition> limitedSearches = budget.limitSearches(searches);
         Set<byte[]> longRowKeys = new TreeSet<>(Arrays::compareUnsigned);
-        for (Change change : changes) {
+        for (Change change : searches.size() < MIN_INDEXED_SEARCH_COUNT ? changes : selectCandidates(changes)) {
             if (!change.isDeletion() && addsMatch(change, limitedSearches, budget, longRowKeys)) {
                 return CompletableFuture.completedFuture(true);
             }
         }
         return matcher.testNewestRows(longRowKeys, searches, budget);
+    }
+
+    /** Omits changes for which {@link #addsMatch} would return false and record nothing. */
+    private List<Change> selectCandidates(List<Change> changes) {
+        BitSet elements = new BitSet();
+        BitSet updates = new BitSet();
+        WriteIndex<Change> index = new WriteIndex<>(changes, this::decodeWrittenValues);
+        for (SearchCondition search : searches) {
+            elements.or(index.findElements(search));
+            updates.or(index.findUpdates(search));
+        }
+        List<Change> candidates = new ArrayList<>();
+        for (int changeIndex = 0; changeIndex < changes.size(); changeIndex++) {
+            Change change = changes.get(changeIndex);
+            if (change.hasDelta() ? updates.get(changeIndex) : (elements.get(changeIndex) || lacksRow(change))) {
+                candidates.add(change);
+            }
+        }
+        return candidates;
+    }
+
+    private List<PropertyValue> decodeWrittenValues(Change change, String key) {
+        int space = change.getSpaceOrdinal(layout);
+        if (change.isDeletion()) {
+            return List.of();
+        }
+        if (space == KeySpace.OUT_EDGE.ordinal() && findsEdges) {
+            return WriteIndex.getEdgeValues(decodeEdge(change), key);
+        }
+        if (space != KeySpace.VERTEX.ordinal() || (!change.hasDelta() && lacksRow(change))) {
+            return List.of();
+        }
+        byte[] delta = change.copyDelta();
+        VertexRow fields = delta == null
+                ? VertexRow.open(Slice.of(Objects.requireNonNull(change.copyAfter())))
+                : VertexRow.openFields(delta);
+        List<PropertyValue> values = new ArrayList<>(0);
+        while (fields.nextField()) {
+            if (fields.readName(names).equals(key)) {
+                values.addAll(fields.decodeValues());
+            }
+        }
+        return values;
+    }
+
+    private static boolean lacksRow(Change change) {
+        byte[] row = change.copyAfter();
+        return row == null || row.length == 0 || RowStub.isMarked(Slice.of(row));
+    }
+
+    private EdgeRecord decodeEdge(Change change) {
+        return edgeFormat.decode(change.copyKey(), Objects.requireNonNull(change.copyAfter()));
     }
 
     /**
@@ -92,7 +150,7 @@ public final class SearchValidation {
             Change change, List<SearchCondition> limitedSearches, WordTestBudget budget, Set<byte[]> longRowKeys) {
         int space = change.getSpaceOrdinal(layout);
         if (space == KeySpace.OUT_EDGE.ordinal() && findsEdges && change.getTimestamp() > startTimestamp) {
-            EdgeRecord edge = edgeFormat.decode(change.copyKey(), Objects.requireNonNull(change.copyAfter()));
+            EdgeRecord edge = decodeEdge(change);
             return limitedSearches.stream().anyMatch(search -> search.matches(edge));
         }
         if (space != KeySpace.VERTEX.ordinal() || !mayCompleteMatch(change, limitedSearches)) {

@@ -4,10 +4,10 @@ import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 
 /** Measures memory without a heap limit. The simulator runs all work on the calling thread. */
-final class Allocations {
+public final class Allocations {
     private Allocations() {}
 
-    static long measureBytes(Runnable action) {
+    public static long measureBytes(Runnable action) {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long startBytes = threads.getCurrentThreadAllocatedBytes();
         action.run();

@@ -17,6 +17,7 @@ import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.SearchCondition;
 import io.stratagraph.model.query.TermFilter;
+import io.stratagraph.model.query.ValuePredicate;
 import io.stratagraph.protocol.transaction.AbortReason;
 import io.stratagraph.protocol.transaction.PrepareRecord;
 import io.stratagraph.protocol.transaction.TransactionKey;
@@ -27,11 +28,15 @@ import io.stratagraph.protocol.transaction.TransactionStatus.Aborted;
 import io.stratagraph.protocol.transaction.TransactionStatus.Committed;
 import io.stratagraph.protocol.transaction.TransactionStatus.Prepared;
 import io.stratagraph.simulation.SimulatedNode;
+import io.stratagraph.storage.graph.Allocations;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -39,6 +44,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Forces the orders in which a partition can meet a search and a write that adds a match to it. */
@@ -313,6 +319,115 @@ class SearchIsolationTest {
                     .isInstanceOf(lastWord.equals("fox") ? Aborted.class : Prepared.class);
             cluster.runForMillis(200);
         }
+    }
+
+    /** What a prepare with searches, and one with writes, can meet in a partition. */
+    private enum Scenario {
+        SEARCH_AFTER_COMMITTED_WRITE,
+        SEARCH_AFTER_PENDING_WRITE,
+        WRITE_AFTER_PENDING_SEARCH
+    }
+
+    @ParameterizedTest
+    @EnumSource(Scenario.class)
+    void manyRangesConflictExactlyWithTheLargeWritesThatMatchOne(Scenario scenario) {
+        Random random = new Random(1);
+        List<ElementId> ids = commitVertices(40);
+        for (int round = 0; round < 60; round++) {
+            // The ranges are [4 * index, 4 * index + 2).
+            List<Mutation> writes = new ArrayList<>();
+            for (ElementId id : ids) {
+                writes.add(createRandomWrite(random, id, 4L * random.nextInt(60) + 2));
+            }
+            boolean hasMatch = random.nextBoolean();
+            if (hasMatch) {
+                int index = random.nextInt(ids.size());
+                writes.set(
+                        index, createRandomWrite(random, ids.get(index), random.nextInt(60) * 4L + random.nextInt(2)));
+            }
+            List<SearchCondition> searches = new ArrayList<>(createRanges(false));
+            searches.addAll(createRanges(true));
+
+            assertThat(runScenario(scenario, searches, writes, Runnable::run))
+                    .as("round=%d", round)
+                    .isInstanceOf(hasMatch ? Aborted.class : Prepared.class);
+        }
+    }
+
+    /** Allocations stand for processor time, and do not depend on the host's load. */
+    @ParameterizedTest
+    @EnumSource(Scenario.class)
+    void sixtyRangesBesideALargeWriteCostAboutAsMuchAsOne(Scenario scenario) {
+        List<Mutation> writes = new ArrayList<>();
+        commitVertices(5_000).forEach(id -> writes.add(setValue(id, 4L * (writes.size() % 60) + 2)));
+        List<SearchCondition> ranges = createRanges(false);
+        List<Long> allocatedBytes = new ArrayList<>();
+
+        for (List<SearchCondition> searches : List.of(ranges.subList(0, 1), ranges)) {
+            assertThat(runScenario(
+                            scenario,
+                            searches,
+                            writes,
+                            prepare -> allocatedBytes.add(Allocations.measureBytes(prepare))))
+                    .isInstanceOf(Prepared.class);
+        }
+
+        assertThat(allocatedBytes.getLast()).isLessThan(allocatedBytes.getFirst() + 1_000L * writes.size());
+    }
+
+    /** Returns the vote on the second transaction, whose prepare is passed to {@code prepareRunner}, and then aborts what is pending. */
+    private TransactionStatus runScenario(
+            Scenario scenario,
+            List<SearchCondition> searches,
+            List<Mutation> writes,
+            Consumer<Runnable> prepareRunner) {
+        List<TransactionKey> keys = List.of(client.createKey(), client.createKey());
+        Function<TransactionKey, CompletableFuture<TransactionStatus>> search =
+                key -> client.startPrepare(0, key, ALL, new PrepareRecord.Conditions(List.of(), searches), List.of());
+        Function<TransactionKey, CompletableFuture<TransactionStatus>> write =
+                key -> client.startPrepare(0, key, ALL, new PrepareRecord.Conditions(List.of(), List.of()), writes);
+        boolean searchesFirst = scenario == Scenario.WRITE_AFTER_PENDING_SEARCH;
+        if (scenario == Scenario.SEARCH_AFTER_COMMITTED_WRITE) {
+            client.commit(writes.toArray(Mutation[]::new));
+        } else {
+            assertPrepared((searchesFirst ? search : write).apply(keys.getFirst()));
+        }
+        List<TransactionStatus> votes = new ArrayList<>();
+        prepareRunner.accept(() -> votes.add(cluster.await((searchesFirst ? write : search).apply(keys.getLast()))));
+        keys.forEach(key -> client.resolve(0, key, ResolveRequest.ABORTED));
+        cluster.runForMillis(100);
+        return votes.getFirst();
+    }
+
+    private List<ElementId> commitVertices(int count) {
+        List<ElementId> ids =
+                Stream.generate(() -> cluster.allocateVertexId(0)).limit(count).toList();
+        client.commit(ids.stream().map(id -> createVertex(id, -1)).toArray(Mutation[]::new));
+        return ids;
+    }
+
+    private Mutation createRandomWrite(Random random, ElementId id, long value) {
+        return switch (random.nextInt(4)) {
+            case 0 -> setValue(id, value);
+            case 1 -> createVertex(cluster.allocateVertexId(0), value);
+            case 2 -> createLongVertex(value, 2_000);
+            default ->
+                new Mutation.AddEdge(
+                        Direction.OUT,
+                        new EdgeRecord(
+                                new EdgeKey(id, LABEL, id, cluster.allocateVertexId(0), false), Map.of(KEY, value)));
+        };
+    }
+
+    private static List<SearchCondition> createRanges(boolean findsEdges) {
+        return IntStream.range(0, 60)
+                .mapToObj(index -> new PropertyFilter(
+                        KEY,
+                        List.of(
+                                new ValuePredicate(Operator.GTE, 4 * index),
+                                new ValuePredicate(Operator.LT, 4 * index + 2))))
+                .map(range -> new SearchCondition(findsEdges, List.of(LABEL), List.of(range), null))
+                .toList();
     }
 
     /** Returns {@code valueCount} new vertices with distinct texts. Only the last has {@code lastWord}. */

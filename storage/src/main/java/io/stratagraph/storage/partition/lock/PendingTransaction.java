@@ -34,6 +34,7 @@ public final class PendingTransaction {
 
     private List<IntentRecord> postings = List.of();
     private long postingsSchemaVersion = -1;
+    private @Nullable WriteCandidates writeCandidates;
 
     /** 0 until the transaction is known to have committed. */
     private long commitTimestamp;
@@ -80,6 +81,13 @@ public final class PendingTransaction {
             byteCount += footprint.getOverlappingWriteBytes();
         }
         return byteCount;
+    }
+
+    WriteCandidates getWriteCandidates() {
+        if (writeCandidates == null) {
+            writeCandidates = new WriteCandidates(prepared.getMutations(), footprints);
+        }
+        return writeCandidates;
     }
 
     /** Returns the postings that its commit would make live. Its locks keep the labels of its vertices constant. */

@@ -1,7 +1,6 @@
 package io.stratagraph.storage.partition.lock;
 
 import io.stratagraph.model.ElementId;
-import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.query.SearchCondition;
 import io.stratagraph.model.query.WordTestBudget;
@@ -49,7 +48,7 @@ public final class SearchLocks {
         }
         for (SearchCondition search : WordTestBudget.createSmall().limitSearches(searches)) {
             for (PendingTransaction pending : locks.getAll()) {
-                if (mayAddMatch(pending.prepared.getMutations(), pending.footprints, search)) {
+                if (mayAddMatch(pending.getWriteCandidates(), search)) {
                     return pending;
                 }
             }
@@ -65,12 +64,13 @@ public final class SearchLocks {
             return null;
         }
         WordTestBudget budget = WordTestBudget.createSmall();
+        WriteCandidates candidates = new WriteCandidates(mutations, footprints);
         for (Map.Entry<PendingTransaction, List<SearchCondition>> held : searchesByHolder.entrySet()) {
             if (held.getKey().prepared.getRecord().getMaxSearchCommitTimestamp() < minCommitTimestamp) {
                 continue;
             }
             for (SearchCondition search : held.getValue()) {
-                if (mayAddMatch(mutations, footprints, budget.limitSearch(search))) {
+                if (mayAddMatch(candidates, budget.limitSearch(search))) {
                     return held.getKey();
                 }
             }
@@ -78,18 +78,19 @@ public final class SearchLocks {
         return null;
     }
 
-    boolean mayAddMatch(List<Mutation> mutations, List<Footprint> footprints, SearchCondition search) {
-        boolean setsProperty = false;
-        for (Mutation mutation : mutations) {
+    boolean mayAddMatch(WriteCandidates candidates, SearchCondition search) {
+        for (Mutation mutation : candidates.selectCreations(search)) {
             if ((mutation instanceof Mutation.CreateVertex create && search.matches(create.vertex()))
-                    || (mutation instanceof Mutation.AddEdge add
-                            && add.half() == Direction.OUT
-                            && search.matches(add.edge()))) {
+                    || (mutation instanceof Mutation.AddEdge add && search.matches(add.edge()))) {
                 return true;
             }
-            setsProperty |= mutation instanceof Mutation.SetProperty;
         }
-        return setsProperty && footprints.stream().anyMatch(footprint -> mayCompleteMatch(footprint, search));
+        for (Footprint footprint : candidates.selectUpdates(search)) {
+            if (mayCompleteMatch(footprint, search)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean mayCompleteMatch(Footprint footprint, SearchCondition search) {

@@ -24,10 +24,7 @@ public final class WaitingWriters {
     private final SearchLocks searchLocks;
 
     private record Writer(
-            List<Mutation> mutations,
-            List<Footprint> footprints,
-            Map<Object, Footprint> footprintsByKey,
-            PendingTransaction blocker) {}
+            WriteCandidates candidates, Map<Object, Footprint> footprintsByKey, PendingTransaction blocker) {}
 
     public WaitingWriters(SearchLocks searchLocks) {
         this.searchLocks = searchLocks;
@@ -37,7 +34,7 @@ public final class WaitingWriters {
             TransactionKey key, List<Mutation> mutations, List<Footprint> footprints, PendingTransaction blocker) {
         Map<Object, Footprint> footprintsByKey = HashMap.newHashMap(footprints.size());
         footprints.forEach(footprint -> footprintsByKey.put(footprint.key, footprint));
-        writers.put(key, new Writer(mutations, footprints, footprintsByKey, blocker));
+        writers.put(key, new Writer(new WriteCandidates(mutations, footprints), footprintsByKey, blocker));
     }
 
     public void remove(TransactionKey key) {
@@ -52,7 +49,7 @@ public final class WaitingWriters {
         List<SearchCondition> limitedSearches = WordTestBudget.createSmall().limitSearches(searches);
         return streamOlderWriters(key)
                 .anyMatch(writer -> limitedSearches.stream()
-                        .anyMatch(search -> searchLocks.mayAddMatch(writer.mutations, writer.footprints, search)));
+                        .anyMatch(search -> searchLocks.mayAddMatch(writer.candidates, search)));
     }
 
     /** Returns one of {@code footprints} whose reads a writer that is older than {@code key} invalidates, or null. */
