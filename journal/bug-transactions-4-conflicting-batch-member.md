@@ -11,7 +11,8 @@ Found by an independent model that tested transactions.
   keys of its last 16 groups, and a request that reads one joins that group at once. Two runs then had 708 and 750 increments, and no failure.
 - **Its regression,** found by an independent model that tested the fix. A conflict with a lock names a whole vertex. Remembering that key also grouped
   the readers of the vertex's unchanged properties, and 59 to 77% of them timed out in 2 of 9 runs. Only exact keys are remembered now, and they take precedence.
-  The tester's script then had no timeout in seven runs of 9 s. This part has no test in the project.
+  The tester's script then had no timeout in seven runs of 9 s. In `ContendedWritesTest.laterReadersOfAnUnchangedKeyAreNotStarvedByRequestsThatConflictOnItsVertex`,
+  50 of 100 readers were unfinished without this change, and none with it. Over 40 seeds, 36 had more than 20 without it; with it, two had 6 and 7, and the others none.
 - **Rejected.** Running each conflicting request alone: hundreds of them would each take a turn before the next increment.
 - **Cost.** The first such request aborts one batch, and their group takes every other turn, so the counter still has under a quarter of the control's rate.
 - **Test.** `ContendedWritesTest.requestsThatKeepConflictingElsewhereDoNotDelayTheOthers`, and `laterReadersOfAConflictingKeyAbortNoBatchOfTheOthers`,

@@ -19,12 +19,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -38,8 +40,8 @@ import org.jspecify.annotations.Nullable;
  * the vertex's leader, which lanes get in arrival order, runs the queued requests one after another in one transaction,
  * and commits once. That equals a serial execution. The lock only avoids conflicts: the commit is validated as usual.
  *
- * <p>A batch aborts as a whole, so it takes only requests of one <b>group</b>. Requests that read the key on which their batch conflicted
- * form the group of that key, which later readers of the key join at once. Each request with a search forms its own. The ungrouped ones get at least every other batch.
+ * <p>A batch aborts as a whole, so it takes only requests of one <b>group</b>. A group's requests read the same ones of the keys
+ * on which batches have conflicted, and later readers of those keys join it at once. Each request with a search forms its own. The ungrouped ones get at least every other batch.
  */
 final class ContendedWrites {
     private static final int MAX_QUEUE_LENGTH = 4_096;
@@ -200,13 +202,14 @@ final class ContendedWrites {
             return true;
         }
 
+        /** Returns all conflict keys of the request, so that a further conflict splits any group, or null if it has none. */
         private @Nullable Object findGroup(Request request, List<ReadCondition> reads) {
-            for (ReadCondition key : conflictKeys) {
-                if (readsKey(reads, key)) {
-                    return key;
-                }
+            Set<Object> keys = new HashSet<>();
+            conflictKeys.stream().filter(key -> readsKey(reads, key)).forEach(keys::add);
+            if (request.getConflictKey() != null) {
+                keys.add(request.getConflictKey());
             }
-            return request.getConflictKey();
+            return keys.isEmpty() ? null : keys;
         }
 
         void addConflictKey(ReadCondition key) {
@@ -221,6 +224,14 @@ final class ContendedWrites {
             VertexQueue current = queues.computeIfAbsent(vertex, VertexQueue::new);
             returned.reversed().forEach(current.entries::addFirst);
             current.startNextBatch();
+        }
+
+        /** Moves the entries of {@code group} behind all others. A slow group that kept the front would starve the other groups. */
+        void deferGroup(Object group) {
+            List<Entry> members =
+                    entries.stream().filter(entry -> group.equals(entry.group)).toList();
+            entries.removeIf(entry -> group.equals(entry.group));
+            entries.addAll(members);
         }
 
         private void startNextBatch() {
@@ -395,6 +406,10 @@ final class ContendedWrites {
             List<Entry> included = entries.subList(0, completions.size());
             CompletableFuture<Void> committed = manager.commit(transaction);
             queue.requeue(entries.subList(completions.size(), entries.size()));
+            Object group = entries.getFirst().group;
+            if (group != null && completions.size() < entries.size()) {
+                queue.deferGroup(group);
+            }
             releaseLock.run();
             reportOutcome(committed, included);
         }

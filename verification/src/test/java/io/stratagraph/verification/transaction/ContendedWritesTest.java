@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -77,8 +78,7 @@ class ContendedWritesTest {
     @Test
     void losesNoIncrementWhenMessagesAreLostAndTheLeaderDies() {
         simulation.getNetwork().setConditions(NetworkConditions.RELIABLE.withFaults(0.002, 0.02, 0.02));
-        simulation.schedule(
-                Duration.ofSeconds(1).toNanos(), cluster.getLeader(Slots.getPartition(COUNTER.getSlot(), 3))::crash);
+        simulation.schedule(Duration.ofSeconds(1).toNanos(), cluster.getLeader(getPartition(COUNTER))::crash);
         runIncrements((_, _) -> {});
 
         long unknownCount =
@@ -111,14 +111,97 @@ class ContendedWritesTest {
         assertThat(shared).hasSizeLessThan(3);
     }
 
-    /** Ten times a second, one of the first {@code laneCount} lanes gets a request that writes the counter and always conflicts. Returns the growing set of their transactions. */
-    private Set<GraphTransaction> scheduleConflictingRequests(boolean searches, int laneCount) {
-        Set<GraphTransaction> transactions = new HashSet<>();
-        ElementId busy = ElementId.of(1);
+    /** Blind writes make the counter itself the key of a group, which the increments and the conflicting requests all read. */
+    @Test
+    void requestsThatKeepConflictingLeaveTheGroupOfAnEarlierConflict() {
+        Front lane = lanes.getFirst();
+        for (int millis = 0; millis < 500 + REQUEST_COUNT; millis += 2) {
+            simulation.schedule(
+                    Duration.ofMillis(millis).toNanos(),
+                    () -> lane.startTransaction(transaction -> readKey(transaction, COUNTER, "second")
+                            .thenRun(() -> transaction.setProperty(COUNTER, "second", Front.toProperties(1L)))));
+        }
+        for (int millis = 0; millis < 300; millis += 3) {
+            simulation.schedule(
+                    Duration.ofMillis(millis).toNanos(), () -> lane.startTransaction(ContendedWritesTest::copyCounter));
+            simulation.schedule(Duration.ofMillis(millis).toNanos(), () -> setFlag(lanes.getLast(), COUNTER, true));
+        }
+        simulation.runFor(Duration.ofMillis(500));
+        scheduleConflictingRequests(false, 1);
+
+        runIncrements((_, _) -> {});
+
+        assertThat(results).isEqualTo(getSequence(REQUEST_COUNT));
+        assertThat(Duration.ofNanos(Collections.max(latencyNanos))).isLessThan(Duration.ofSeconds(2));
+    }
+
+    /** A conflict with a lock names the whole vertex, of which the later requests read only a key that nobody writes. */
+    @Test
+    void laterReadersOfAnUnchangedKeyAreNotStarvedByRequestsThatConflictOnItsVertex() {
+        Front writer = cluster.addFront(false);
+        ElementId busy = addBusyVertex(1);
+        ElementId other = addBusyVertex(LongStream.range(2, 100)
+                .filter(id -> getPartition(ElementId.of(id)) != getPartition(busy))
+                .findFirst()
+                .orElseThrow());
+        // Each write has several participants, so a younger batch is rejected at its lock.
+        for (int millis = 0; millis < REQUEST_COUNT; millis++) {
+            simulation.schedule(
+                    Duration.ofMillis(millis).toNanos(),
+                    () -> writer.startTransaction(transaction -> {
+                        transaction.setProperty(busy, "flag", Front.toProperties(true));
+                        transaction.setProperty(other, "flag", Front.toProperties(true));
+                        return CompletableFuture.completedFuture(null);
+                    }));
+        }
+        List<CompletableFuture<Void>> laterReads = new ArrayList<>();
+        // The first conflict in a lane is either with a lock or with a commit, so several lanes take part.
+        for (int index = 0; index < 4; index++) {
+            Front lane = lanes.get(index);
+            simulation.schedule(
+                    Duration.ofMillis(500 + 100L * index).toNanos(),
+                    () -> lane.startTransaction(transaction -> readKey(transaction, busy, "flag")
+                            .thenCompose(_ -> setFlag(lane, busy, false))
+                            .thenCompose(_ -> copyCounter(transaction))));
+            for (int millis = 1_500; millis < 2_500; millis += 40) {
+                simulation.schedule(
+                        Duration.ofMillis(millis).toNanos(),
+                        () -> laterReads.add(lane.startTransaction(transaction ->
+                                readKey(transaction, busy, "name").thenCompose(_ -> copyCounter(transaction)))));
+            }
+        }
+
+        runIncrements((_, _) -> {});
+
+        assertThat(laterReads)
+                .hasSize(100)
+                .filteredOn(read -> read.state() != Future.State.SUCCESS)
+                .hasSizeLessThan(20);
+    }
+
+    private ElementId addBusyVertex(long id) {
+        ElementId busy = ElementId.of(id);
         simulation.await(lanes.getFirst().startTransaction(transaction -> {
             transaction.addVertex(new VertexRecord(busy, "busy", Map.of()), false);
             return CompletableFuture.completedFuture(null);
         }));
+        return busy;
+    }
+
+    private static int getPartition(ElementId vertex) {
+        return Slots.getPartition(vertex.getSlot(), 3);
+    }
+
+    private static CompletableFuture<?> readKey(GraphTransaction transaction, ElementId vertex, String key) {
+        return transaction
+                .getReader()
+                .readVertices(List.of(vertex), new VertexQuery(List.of(), List.of(), true, List.of(key)));
+    }
+
+    /** Ten times a second, one of the first {@code laneCount} lanes gets a request that writes the counter and always conflicts. Returns the growing set of their transactions. */
+    private Set<GraphTransaction> scheduleConflictingRequests(boolean searches, int laneCount) {
+        Set<GraphTransaction> transactions = new HashSet<>();
+        ElementId busy = addBusyVertex(1);
         VertexQuery search =
                 new VertexQuery(List.of("busy"), List.of(PropertyFilter.of("flag", Operator.EQ, true)), true, null);
         for (int millis = 0; millis < REQUEST_COUNT; millis += 100) {
