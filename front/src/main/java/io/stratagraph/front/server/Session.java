@@ -403,10 +403,12 @@ final class Session {
         return transaction != null && storedToken == token;
     }
 
-    /** An open transaction never ends without an error, even if its claim is gone. A begin replaces one whose failure was reported. */
+    /** An open transaction never ends without an error, even if its claim is gone or was aborted, which a request of an earlier
+     * transaction may have done. A begin replaces one whose failure was reported. */
     private boolean isReplaceable(long storedToken, Query query) {
-        return (storedToken == SessionClaim.NONE && transaction == null)
-                || (query.beginsTransaction() && (storedToken < 0 || storedToken == token));
+        return transaction == null
+                && (storedToken == SessionClaim.NONE
+                        || (query.beginsTransaction() && (storedToken < 0 || storedToken == token)));
     }
 
     /** Whatever the outcome of the update, the request has applied nothing to the graph. */

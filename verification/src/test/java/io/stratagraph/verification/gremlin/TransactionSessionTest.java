@@ -43,6 +43,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code g.tx()} through the Java driver, and in the request sequences of the other stock drivers. {@code observer} is connected to another front server. */
 @Tag("cluster")
@@ -468,6 +469,23 @@ class TransactionSessionTest {
         assertThat(readWrittenNumbers()).containsExactly(3);
     }
 
+    /** The client gave up on the request to {@code delayed} before its rollback, and does not read that error. */
+    @Test
+    void reportsALateAbortByAnotherFrontServerBeforeABeginReplacesTheNextTransaction() throws Exception {
+        String script = "g.tx().begin(); g.addV('%s').property('number', %d)";
+        WebSocketProbe owner = openProbe(0, DOTNET);
+        WebSocketProbe delayed = openProbe(1, DOTNET);
+        assertThat(owner.submit(sessionId, script.formatted(sessionId, 1))).isEqualTo(OK);
+        assertThat(owner.submit(sessionId, "g.tx().rollback()")).isEqualTo(OK);
+        assertThat(owner.submit(sessionId, script.formatted(sessionId, 2))).isEqualTo(OK);
+        assertThat(delayed.submit(sessionId, "g.inject(1)")).startsWith("RETRYABLE: ");
+
+        assertThat(owner.submit(sessionId, script.formatted(sessionId, 3))).startsWith("RETRYABLE: ");
+        assertThat(owner.submit(sessionId, script.formatted(sessionId, 4) + "; g.tx().commit()"))
+                .isEqualTo(OK);
+        assertThat(readWrittenNumbers()).containsExactly(4);
+    }
+
     @Test
     @Timeout(60)
     void endsATransactionWithAnyOfItsConnections() throws Exception {
@@ -754,6 +772,16 @@ class TransactionSessionTest {
             assertThat(postWriteWithOptions(userAgent, name, "userAgent").statusCode())
                     .isEqualTo(200);
         }
+    }
+
+    /** The first request has the effect of Python's at a front server of 0.2.0, which accepted this order of options. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void returnsTheResultsOfAResendThatOnlyAnEarlierReleaseAccepts() throws Exception {
+        postWriteWithOptions("test", "userAgent", "idempotencyKey");
+
+        assertThat(postWriteWithOptions(PYTHON, "userAgent", "idempotencyKey").statusCode())
+                .isEqualTo(200);
     }
 
     /** The Java driver would not keep the order of the options. */
