@@ -322,7 +322,7 @@ class SearchIsolationTest {
     }
 
     /** What a prepare with searches, and one with writes, can meet in a partition. */
-    private enum Scenario {
+    enum Scenario {
         SEARCH_AFTER_COMMITTED_WRITE,
         SEARCH_AFTER_PENDING_WRITE,
         WRITE_AFTER_PENDING_SEARCH
