@@ -7,3 +7,5 @@
 - **Second cause:** The test still failed after that. A batch that ran out of time returned its other requests to the front of the queue, so a slow group took every turn of the groups. Such a group now moves behind the others.
 - **Cost:** Requests that read different combinations of conflict keys share no batch.
 - **Test:** `ContendedWritesTest.requestsThatKeepConflictingLeaveTheGroupOfAnEarlierConflict`. Its slowest increment took over 9 s before the second fix, and under 0.2 s after it, with 15 seeds.
+- **Third cause,** seen when the tester's control starved on cold nodes of a busy host: a slow request filled a batch by itself, and a group formed only after a mixed batch. A conflict on another vertex now always forms one.
+  `ContendedWritesTest.slowRequestsThatConflictElsewhereAreGroupedWithoutAMixedBatch` fails without that.

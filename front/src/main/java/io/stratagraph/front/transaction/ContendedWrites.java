@@ -440,7 +440,7 @@ final class ContendedWrites {
             }
         }
 
-        /** Gives the requests that made the read {@code failed} a group, unless all of them did. */
+        /** Gives the requests that made the read {@code failed} a group, unless all of them did and it is a read of the queue's vertex. */
         private void groupReaders(List<Entry> included, @Nullable ReadCondition failed) {
             if (failed == null) {
                 return;
@@ -451,7 +451,8 @@ final class ContendedWrites {
             List<Entry> readers = included.stream()
                     .filter(entry -> readsKey(entry.expectedReads, key))
                     .toList();
-            if (readers.size() < included.size()) {
+            ElementId conflicting = key instanceof ElementId vertex ? vertex : findReadVertex(failed);
+            if (readers.size() < included.size() || !queue.vertex.equals(conflicting)) {
                 readers.forEach(entry -> entry.request.setConflictKey(key));
                 if (key instanceof ReadCondition read) {
                     queue.addConflictKey(read);

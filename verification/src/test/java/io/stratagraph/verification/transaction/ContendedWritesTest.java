@@ -135,6 +135,32 @@ class ContendedWritesTest {
         assertThat(Duration.ofNanos(Collections.max(latencyNanos))).isLessThan(Duration.ofSeconds(2));
     }
 
+    /** Each slow request fills a batch by itself, and a request with so short a timeout shares none. */
+    @Test
+    void slowRequestsThatConflictElsewhereAreGroupedWithoutAMixedBatch() {
+        Front lane = lanes.getFirst();
+        ElementId busy = addBusyVertex(1);
+        for (int index = 0; index < 30; index++) {
+            AtomicInteger attemptCount = new AtomicInteger();
+            // The first conflict is on the counter, which queues the request.
+            lane.startTransaction(transaction -> {
+                ElementId conflicting = attemptCount.getAndIncrement() == 0 ? COUNTER : busy;
+                return readKey(transaction, busy, "flag")
+                        .thenCompose(_ -> readCounter(transaction))
+                        .thenCompose(_ -> setFlag(lane, conflicting, true))
+                        .thenCompose(
+                                _ -> lane.getLoop().delay(Duration.ofMillis(40).toNanos()))
+                        .thenCompose(_ -> copyCounter(transaction));
+            });
+        }
+        simulation.runFor(Duration.ofSeconds(4));
+
+        CompletableFuture<Void> copy = lane.startTransaction(Duration.ofMillis(450), ContendedWritesTest::copyCounter);
+        simulation.runFor(Duration.ofMillis(450));
+
+        assertThat(copy).isCompleted();
+    }
+
     /** A conflict with a lock names the whole vertex, of which the later requests read only a key that nobody writes. */
     @Test
     void laterReadersOfAnUnchangedKeyAreNotStarvedByRequestsThatConflictOnItsVertex() {
