@@ -18,3 +18,6 @@ rule, so they also remove a vertex that a larger heap stored. `drop()` still rea
 **Still open.** `RemoveEdge` carries all stored properties, from which storage derives the edge's key in each order and validates ranges, and a claim is released by its value.
 Removing either without reading it needs new log entries; that was not attempted. `VertexRemovalTest.removesAnEdgeThatExceedsTheRequestMemory` and
 `removesUniqueValuesThatExceedTheRequestMemory` are expected to fail.
+
+A second reading found one small change, and rejected it unbuilt: to exempt the read of a removal from the request memory. The front server would still hold the page, the decoded
+element and the encoded commit, with the edge twice. That can exhaust its heap, and expiry would repeat it at every pass.
