@@ -9,6 +9,9 @@ then delivered the request within its lease, and the vertex was dropped.
 
 **Fix.** Every 5xx status and 408 without one of the product's error codes is an unknown outcome.
 
-**Test.** `AdminClientTest.reportsAnUnknownOutcomeForTheErrorOfAProxy`, three of whose four cases failed before.
+A second independent model found that the first fix missed such a response with a JSON content type and another body: parsing failed before the status was read.
+A body that is no error object is now the message itself.
+
+**Tests.** `AdminClientTest.reportsAnUnknownOutcomeForTheErrorOfAProxy` and `reportsAnUnknownOutcomeWhateverTheBodyOfAProxysJsonError`; seven of their eight cases failed before.
 
 **Cost.** A job retries such a status until its retry timeout, where it used to stop at once.

@@ -24,7 +24,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -355,12 +354,7 @@ public final class AdminClient {
     }
 
     private RuntimeException createError(HttpResponse<byte[]> response) {
-        boolean isJson =
-                response.headers().firstValue("Content-Type").orElse("").contains("json");
-        String message = isJson
-                ? Objects.requireNonNullElse(
-                        parseResponse(response.body(), ErrorResponse.class).message(), "")
-                : new String(response.body(), StandardCharsets.UTF_8);
+        String message = readErrorMessage(response.body());
         if (ACCESS_STATUSES.contains(response.statusCode()) && message.startsWith(ErrorCode.INVALID_REQUEST + ": ")) {
             return new CommandException(message);
         }
@@ -375,6 +369,18 @@ public final class AdminClient {
         return response.statusCode() >= HTTP_INTERNAL_ERROR || response.statusCode() == HTTP_CLIENT_TIMEOUT
                 ? StratagraphException.unknownOutcome(detail)
                 : new CommandException(detail);
+    }
+
+    /** Returns the message of a JSON error, or else the whole body, since a proxy may send any text under any content type. */
+    private static String readErrorMessage(byte[] body) {
+        String text = new String(body, StandardCharsets.UTF_8);
+        try {
+            return Optional.ofNullable(Json.readResponse(body, ErrorResponse.class))
+                    .map(ErrorResponse::message)
+                    .orElse(text);
+        } catch (IOException e) {
+            return text;
+        }
     }
 
     private <R> R parseResponse(byte[] body, Class<R> type) {

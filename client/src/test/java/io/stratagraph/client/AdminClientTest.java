@@ -68,6 +68,19 @@ class AdminClientTest {
         assertThatThrownBy(() -> client.call("load", new byte[0])).hasMessageStartingWith("UNKNOWN_OUTCOME: ");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "Bad Gateway", "null", "{\"message\": []}"})
+    void reportsAnUnknownOutcomeWhateverTheBodyOfAProxysJsonError(String body) {
+        server.createContext("/admin/load", exchange -> {
+            try (exchange) {
+                exchange.getResponseHeaders().set("Content-Type", "application/json");
+                exchange.sendResponseHeaders(504, 0);
+                exchange.getResponseBody().write(body.getBytes(UTF_8));
+            }
+        });
+        assertThatThrownBy(() -> client.call("load", new byte[0])).hasMessageStartingWith("UNKNOWN_OUTCOME: ");
+    }
+
     /** A listening socket that accepts nothing behaves like a paused process. */
     @Test
     @Timeout(60)
