@@ -23,8 +23,8 @@ final class LiteralFlow {
     /** Bounds the work for a request with very many rows and steps, of which the later ones are then not followed. */
     private static final long MAX_VISIT_COUNT = 10_000_000;
 
-    private static final Set<String> PASSING_STEPS = Set.of(
-            "aggregate", "as", "barrier", "by", "dedup", "filter", "identity", "not", "order", "sideEffect", "where");
+    private static final Set<String> PASSING_STEPS =
+            Set.of("aggregate", "as", "barrier", "by", "filter", "identity", "not", "sideEffect", "where");
 
     /** The steps whose children start with their input. */
     private static final Set<String> PARENT_STEPS =
@@ -54,13 +54,20 @@ final class LiteralFlow {
 
     private List<@Nullable Object> followTraversal(Bytecode traversal, List<@Nullable Object> input) {
         List<@Nullable Object> values = input;
+        List<@Nullable Object> edgeMergeInput = List.of();
         List<Bytecode.Instruction> steps = traversal.getStepInstructions();
         for (int index = 0; index < steps.size(); index++) {
             Bytecode.Instruction step = steps.get(index);
             if (visitCount > MAX_VISIT_COUNT) {
                 return List.of();
             }
-            values = followStep(isSelection(steps, index) ? "select" : step.getOperator(), step, values);
+            if (step.getOperator().equals("mergeE")) {
+                edgeMergeInput = values;
+            }
+            values = followStep(
+                    isSelection(steps, index) ? "select" : step.getOperator(),
+                    step,
+                    isEndpointOption(step) ? edgeMergeInput : values);
             visitCount += values.size();
         }
         return values;
@@ -72,14 +79,21 @@ final class LiteralFlow {
         return steps.get(stepIndex).getOperator().equals("select");
     }
 
+    /** Returns whether {@code step} matches by a map: by its last argument if it has one, and else by its input. */
     static boolean isMerge(Bytecode.Instruction step) {
-        return step.getOperator().equals("mergeV") || step.getOperator().equals("mergeE");
+        return step.getOperator().equals("mergeV") || step.getOperator().equals("mergeE") || isEndpointOption(step);
     }
 
     static boolean isMergeOption(Bytecode.Instruction step) {
-        return step.getOperator().equals("option")
-                && step.getArguments().length > 0
-                && step.getArguments()[0] instanceof Merge;
+        return isOption(step, Merge.onCreate) || isOption(step, Merge.onMatch);
+    }
+
+    private static boolean isEndpointOption(Bytecode.Instruction step) {
+        return isOption(step, Merge.outV) || isOption(step, Merge.inV);
+    }
+
+    private static boolean isOption(Bytecode.Instruction step, Merge token) {
+        return step.getOperator().equals("option") && step.getArguments().length > 0 && step.getArguments()[0] == token;
     }
 
     private List<@Nullable Object> followStep(
@@ -95,7 +109,7 @@ final class LiteralFlow {
         }
         if (isMerge) {
             List<@Nullable Object> criteria = arguments.isEmpty() ? input : childResults;
-            if (criteria.isEmpty() && (arguments.isEmpty() || arguments.getFirst() instanceof Bytecode)) {
+            if (criteria.isEmpty() && (arguments.isEmpty() || arguments.getLast() instanceof Bytecode)) {
                 computedMerges.add(step);
             }
             mergeCriteria.addAll(criteria);
@@ -111,6 +125,7 @@ final class LiteralFlow {
             case "inject", "constant" -> arguments;
             case "unfold" -> unfoldValues(input);
             case "limit", "range", "skip" -> sliceLists(operator, arguments, input);
+            case "dedup", "order" -> arguments.contains(Scope.local) ? discardIndexes(input) : input;
             case "flatMap", "local", "map" -> childResults;
             case "select" -> arguments.size() == 1 ? followSelection(arguments.getFirst(), input) : List.of();
             default -> PASSING_STEPS.contains(operator) ? input : List.of();
@@ -131,6 +146,13 @@ final class LiteralFlow {
             }
         }
         return selected;
+    }
+
+    /** Turns lists into collections that {@link #sliceLists} keeps whole. */
+    private static List<@Nullable Object> discardIndexes(List<@Nullable Object> input) {
+        List<@Nullable Object> values = new ArrayList<>(input);
+        values.replaceAll(value -> value instanceof List<?> items ? Collections.unmodifiableCollection(items) : value);
+        return values;
     }
 
     /** Applies a local range to the lists of {@code input}. Other values, and any other range, pass unchanged. */

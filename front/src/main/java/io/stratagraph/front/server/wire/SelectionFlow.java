@@ -131,10 +131,10 @@ final class SelectionFlow {
         };
     }
 
-    /** Returns whether the first argument of {@code step} is a traversal that ignores its input. */
+    /** Returns whether the last argument of {@code step} is a traversal that ignores its input. */
     private boolean startsWithoutInput(Bytecode.Instruction step) {
         return step.getArguments().length > 0
-                && step.getArguments()[0] instanceof Bytecode child
+                && step.getArguments()[step.getArguments().length - 1] instanceof Bytecode child
                 && !child.getStepInstructions().isEmpty()
                 && ignoresInput(child.getStepInstructions(), 0);
     }

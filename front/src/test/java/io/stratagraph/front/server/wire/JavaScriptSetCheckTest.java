@@ -76,6 +76,12 @@ class JavaScriptSetCheckTest {
                 "g.inject(listRows).unfold().optional(select('matches')).unfold().mergeV()",
                 "g.inject(listRows).unfold().select('matches').unfold().fold().unfold().mergeV()",
                 "g.inject(listRows).unfold().select('matches').tail(local, 5).unfold().mergeV()",
+                "g.inject(triples).unfold().mergeV(order(local).limit(local, 1).unfold())",
+                "g.inject(triples).unfold().mergeV(dedup(local).range(local, 2, 3).unfold())",
+                "g.inject(rows).unfold().mergeE([(label): 'e', (from): Merge.outV, (to): 1]).option(Merge.outV, select('lost'))",
+                "g.inject(rows).unfold().as('r').select('lost').as('p').select('r').mergeE([(label): 'e', (from): Merge.outV, (to): 1]).option(Merge.outV, select('p'))",
+                "g.inject(rows).unfold().select('lost').mergeE([(label): 'e', (from): Merge.outV, (to): 1]).option(Merge.outV, identity())",
+                "g.inject(rows).unfold().mergeE([(label): 'e', (from): Merge.outV, (to): 1]).option(Merge.outV, select('partial'))",
                 "g.addV().property('tags', constant(lost))"
             })
     void refusesAnEmptyMapThatReachesAMergeOrAProperty(String script) {
@@ -107,10 +113,20 @@ class JavaScriptSetCheckTest {
                 "g.inject(triples).unfold().mergeV(range(local, 2, 9).unfold())",
                 "g.inject(triples).unfold().mergeV(skip(local, 2).unfold())",
                 "g.inject(listRows).unfold().as('r').select('matches').unfold().as('p').mergeV(project('name').by(constant('a'))).option(onMatch, select('p'))",
+                "g.inject(rows).unfold().mergeE([(label): 'e', (from): Merge.outV, (to): 1]).option(Merge.outV, select('whole')).option(onCreate, select('lost'))",
+                "g.inject(rows).unfold().as('r').mergeV(select('whole')).as('v').select('r').select('lost').as('p').mergeE([(label): 'e', (from): Merge.outV, (to): 1]).option(Merge.outV, select('v')).option(onCreate, select('p'))",
                 "g.inject(rows).unfold().constant([name: 'a']).mergeV()"
             })
     void acceptsRowsWhoseEmptyMapsAreNotUsed(String script) {
         assertThatCode(() -> JavaScriptSetCheck.checkScript(script, BINDINGS)).doesNotThrowAnyException();
+    }
+
+    /** {@code select()} prefers a key of its input to a label, and the keys of a lost map are unknown. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void refusesAnEmptyMapWhoseKeyMayHaveShadowedALabel() {
+        refusesAnEmptyMapThatReachesAMergeOrAProperty(
+                "g.inject(rows).unfold().as('r').constant('a').as('name').select('r').select('lost').mergeV(project('name').by(select('name')))");
     }
 
     @Test
