@@ -68,6 +68,16 @@ class KnownQueryIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
+    void findsAnEndpointOfMergeEByASelectedMap() throws Exception {
+        http.query("g.addV().property(id, 'endpoint')");
+        assertThat(
+                        http.query(
+                                "g.inject([[end: [(T.id): 'endpoint']]]).unfold().mergeE([(T.label): 'e', (from): Merge.outV, (to): 'endpoint']).option(Merge.outV, select('end')).outV().id()"))
+                .hasToString("[\"endpoint\"]");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
     void keepsPathsWithNullAndZeroApartInABarrierOfTheFallback() throws Exception {
         assertThat(http.query("g.withSideEffect('unused', 0).inject(null, 0).constant(1).barrier().path().unfold()"))
                 .hasToString("[null,1,0,1]");
