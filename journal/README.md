@@ -125,6 +125,7 @@ fallback, and the "fast path" is what the executor replaced.
 | [feature-costs](feature-costs.md) | The cost of each Gremlin feature by input size |
 | [query-shapes-0.1.0](query-shapes-0.1.0.md) | The latency of 41 query shapes on release 0.1.0, and beside the executor |
 | [performance-0.1.0](performance-0.1.0.md) | Every benchmark run of release 0.1.0 |
+| [performance-0.3.0](performance-0.3.0.md) | What the fixes of release 0.3.0 cost |
 | [boundedness](boundedness.md) | What grows during an hour of load |
 
 ## Verification
@@ -405,3 +406,19 @@ fallback, and the "fast path" is what the executor replaced.
 | [word-search-blocks-storage-loop](bug-word-search-blocks-storage-loop.md) | Word searches in a write blocked storage loops for seconds |
 | [go-panic-at-close](bug-go-panic-at-close.md) | The Go driver panics when its connection closes (open) |
 | [many-searches-block-storage-loop](bug-many-searches-block-storage-loop.md) | Many searches beside a large write blocked storage loops |
+| [begin-after-late-abort](bug-begin-after-late-abort.md) | A repeated `begin()` after a late abort committed a part of a transaction |
+| [counter-group-keeps-conflicting-requests](bug-counter-group-keeps-conflicting-requests.md) | After a reset of a counter, requests that always conflict starved its increments |
+| [first-stored-map-not-flushed](bug-first-stored-map-not-flushed.md) | A storage node without replicas lost its stored map in a power loss |
+| [javascript-map-as-endpoint](bug-javascript-map-as-endpoint.md) | A lost JavaScript map attached an edge to an arbitrary vertex |
+| [javascript-maps-refused](bug-javascript-maps-refused.md) | Correct maps of JavaScript were refused |
+| [largest-shapes-test-under-load](bug-largest-shapes-test-under-load.md) | LargestShapesTest failed on an oversubscribed host |
+| [merge-edge-selected-map](bug-merge-edge-selected-map.md) | The executor refuses a selected map as an endpoint of mergeE() (open) |
+| [oversized-expelled-nodes-file](bug-oversized-expelled-nodes-file.md) | A front server did not start with an oversized `expelled-nodes` file |
+| [probe-counted-partial-messages](bug-probe-counted-partial-messages.md) | A test took a partial message for a response |
+| [proxy-status-hides-unknown-outcome](bug-proxy-status-hides-unknown-outcome.md) | A proxy's 500 or 524 hid an unknown outcome |
+| [python-bytes-over-graphson](bug-python-bytes-over-graphson.md) | Python's `bytes` over GraphSON were stored as other bytes |
+| [refusal-advises-emptying-foreign-directory](bug-refusal-advises-emptying-foreign-directory.md) | Two refusals advised emptying the data directory of another cluster |
+| [repair-erases-replica-of-another-front](bug-repair-erases-replica-of-another-front.md) | `index repair` erased the only replica that another front server reached |
+| [resend-refused-after-upgrade](bug-resend-refused-after-upgrade.md) | A resend that only 0.2.0 accepts is refused, although it was applied |
+| [restore-refusal-names-schema-apply](bug-restore-refusal-names-schema-apply.md) | A refused restore named the remedy of `schema apply` |
+| [stale-pre-vote-blocks-waiver](bug-stale-pre-vote-blocks-waiver.md) | `node decommission` never resumed a partition if a voter failed after its pre-vote |
