@@ -105,7 +105,7 @@ Independent models that wrote none of these read their diffs.
 | --- | --- |
 | `ExecutorWorkTest.boundsTheSearchForErrorsBeforeDedup` | **Weaker.** Two conditions that can fail for one pair alone moved to a quadratic bound on a smaller hub. The linear bound had required skipping their errors |
 | `StalledLeaderTest`'s expected failure, now a case of `ReadRoutingTest` | Acceptable, but **not as strict.** It adds a limit of 1.5 s per request; it checks the step-down after 4 s instead of 2 s, and no full isolation |
-| The simulator's `MembershipFaults` | The old model was wrong: it removed the whole `--metadata` list of a node that had not joined yet. The new one is **weaker than needed,** since it also spares a restarted node with stored voters, which only a directed test covers |
+| The simulator's `MembershipFaults` | The old model was wrong: it removed the whole `--metadata` list of a node that had not joined yet. The new one spares that voter only beside a starting node without a cluster id or stored voters, which is justified. It is **narrower than the promises:** three changes reach the last listed voter only if each removes one, and `--metadata` is updated in the same instant |
 | `FrontMemoryTest.completesOrRefusesEachOfManyLargeResults` | Confirmed: the old assertion contradicted the manual, and the new one is as strict on memory |
 | The fixed cases of `KnownQueryIssuesTest` | As strict, except that the loop with `skip()` has the default timeout instead of 2 s |
 | `DriverValuesTest`, Go's byte | The old test was wrong |
@@ -113,6 +113,9 @@ Independent models that wrote none of these read their diffs.
 | `LoadAndRestoreTargetTest`, `AbandonedResponseTest`, `commit_after_unrecorded_refusal.py` | As strict |
 | `TimestampClientTest`, `stress_write_gap.sh` | As strict. The script now needs a harsher load to show the gap |
 | `query-results.txt`, `local(addV('copy'))` | The old row was wrong: TinkerGraph 3.8.1, which the reviewer ran, returns `[4, 4]` |
+| `WebSocketProbe` | Stricter; a partial message no longer counts as success |
+| The two phases of `bin/test` | No assertion, limit, seed or workload changed. **Milder** in that most nodes skip the optimizing compiler, and the `large` classes meet less contention |
+| `range_searches_beside_large_write.py` | It shows what remains of its issue. `SearchIsolationTest` and `WriteIndexTest` cover the fixed part |
 | The fault runner's `Clients` | As strict. A retry loop became a method, with the same 60 s, and the first writes of the registers still count from before it. Its other caller repeats only the final read of `PhantomRaces` |
 | The simulator's `Clients` | Stricter. It passes the cluster map instead of the partition count, so that under feature version 3 every search must still be exact at the commit. Under earlier versions the checks are unchanged |
 
