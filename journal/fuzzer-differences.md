@@ -29,6 +29,9 @@ result (5), `match()` and `inject()` in a condition keep state between inputs (2
 The fuzzer of cached plans reports a compared id of over 1,024 bytes. As a literal it is refused, and as a binding it can match nothing, which is right, since no
 element has such an id.
 
+On c21fc5b5 the fuzzers had seven reports of no accepted kind. Three are ill-typed modulators, one a timeout of 8 s on an overloaded host, and two a
+side effect or `inject()` in a child; these were classified by reading. The seventh is [a difference in `mergeV()`](bug-merge-match-changed-before-its-turn.md).
+
 ## Queries that 0.2.0 answered
 
 Of 1,781 handwritten and random reads, 7 that 0.2.0 answered are now refused. All were written to provoke

@@ -78,6 +78,19 @@ class KnownQueryIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
+    void emitsTheSameMatchesOfAMergeOnBothPathsIfAWriteChangesALaterOne() throws Exception {
+        String reset = "g.V('first', 'second').property('stage', 1).count()";
+        String write = ".mergeV([stage: 1]).V('first', 'second').property('stage', 2).count()";
+        http.query("g.addV().property(id, 'first').addV().property(id, 'second').count()");
+        http.query(reset);
+        String expected = http.query("g" + write).toString();
+        http.query(reset);
+
+        assertThat(http.query("g.withSideEffect('unused', 0)" + write)).hasToString(expected);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
     void keepsPathsWithNullAndZeroApartInABarrierOfTheFallback() throws Exception {
         assertThat(http.query("g.withSideEffect('unused', 0).inject(null, 0).constant(1).barrier().path().unfold()"))
                 .hasToString("[null,1,0,1]");
