@@ -423,3 +423,4 @@ fallback, and the "fast path" is what the executor replaced.
 | [restore-refusal-names-schema-apply](bug-restore-refusal-names-schema-apply.md) | A refused restore named the remedy of `schema apply` |
 | [stale-pre-vote-blocks-waiver](bug-stale-pre-vote-blocks-waiver.md) | `node decommission` never resumed a partition if a voter failed after its pre-vote |
 | [merge-match-changed-before-its-turn](bug-merge-match-changed-before-its-turn.md) | The executor and the fallback differ on a match of mergeV() that changes before its turn (open) |
+| [drain-closes-unread-requests](bug-drain-closes-unread-requests.md) | A stopping front server closed connections whose request it had not read |

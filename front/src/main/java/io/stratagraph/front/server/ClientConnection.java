@@ -201,7 +201,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     /** Closes the connection once it has no request in progress and no open transaction. */
     void startDraining() {
         isDraining = true;
-        closeIfDrained(lane.loop().getNanos());
+        long startNanos = lane.loop().getNanos();
+        // After a stall of the lane, a connection that seems idle can have a request that the next poll reads.
+        lane.loop().schedule(RequestTable.TICK_NANOS, () -> closeIfDrained(startNanos));
     }
 
     /** Sets whether the driver's next request is the close of its session. Losing that terminates a JavaScript process. */

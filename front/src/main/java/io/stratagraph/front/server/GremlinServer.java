@@ -29,7 +29,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -128,9 +127,11 @@ public final class GremlinServer implements AutoCloseable {
         long startNanos = System.nanoTime();
         // Idleness before /health has reported the stop says nothing about the load balancer.
         lastAcceptNanos = startNanos;
-        while (System.nanoTime() - lastAcceptNanos < ACCEPT_IDLE_TIME.toNanos()
-                && System.nanoTime() - startNanos < MAX_ACCEPT_TIME.toNanos()) {
-            LockSupport.parkNanos(RequestTable.TICK_NANOS);
+        long pollNanos = startNanos;
+        while (pollNanos - lastAcceptNanos < ACCEPT_IDLE_TIME.toNanos()
+                && pollNanos - startNanos < MAX_ACCEPT_TIME.toNanos()) {
+            pollNanos = System.nanoTime();
+            awaitAcceptPoll();
         }
         if (listener.isRegistered()) {
             listener.close().awaitUninterruptibly();
@@ -145,6 +146,17 @@ public final class GremlinServer implements AutoCloseable {
         CompletableFuture<Void> drained = new CompletableFuture<>();
         connections.newCloseFuture().addListener(_ -> drained.complete(null));
         return drained;
+    }
+
+    /** Waits until the first lane has polled the port, since a stalled lane accepts nothing. One timer can be due before that poll. */
+    private void awaitAcceptPoll() {
+        for (int timerCount = 0; timerCount < 2; timerCount++) {
+            lanes.getFirst()
+                    .loop()
+                    .getNettyLoop()
+                    .schedule(() -> {}, RequestTable.TICK_NANOS, TimeUnit.NANOSECONDS)
+                    .awaitUninterruptibly(MAX_ACCEPT_TIME.toMillis());
+        }
     }
 
     @Override
