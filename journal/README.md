@@ -125,6 +125,7 @@ fallback, and the "fast path" is what the executor replaced.
 | [feature-costs](feature-costs.md) | The cost of each Gremlin feature by input size |
 | [query-shapes-0.1.0](query-shapes-0.1.0.md) | The latency of 41 query shapes on release 0.1.0, and beside the executor |
 | [performance-0.1.0](performance-0.1.0.md) | Every benchmark run of release 0.1.0 |
+| [release-check-0.3.0](release-check-0.3.0.md) | The release check of 0.3.0 |
 | [performance-0.3.0](performance-0.3.0.md) | What the fixes of release 0.3.0 cost |
 | [boundedness](boundedness.md) | What grows during an hour of load |
 

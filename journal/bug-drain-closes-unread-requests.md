@@ -10,6 +10,6 @@ drain took a connection with an unread request for idle, and could close the por
 
 **Fix.** The idle time of the port counts only up to a poll of the first lane, and a connection is first tested one tick after the drain has begun.
 
-**Test.** `StalledLaneDrainTest`. One of its two cases failed before the fix; the other passed either way.
+**Test.** `StalledLaneDrainTest`. One of its two cases failed before the fix; the other passed either way. At the low priority, the reproduction then passed in 18 of 18 stops.
 
 **Cost.** A stop takes about 30 ms longer, and waits for a stalled first lane.
