@@ -11,6 +11,10 @@ forms had been refused until the check was made more exact: a list that `order(l
 
 **Tests.** Six cases of `JavaScriptSetCheckTest.refusesAnEmptyMapThatReachesAMergeOrAProperty`, which failed before.
 
+**The first fix refused correct upserts,** as another independent model found. After the selection of an empty map of properties, the vertices of `V()` and `mergeV()` still counted as
+dependent on it, and so did the endpoints that select them. These steps now end the dependence, and `fold()` or `path()` alone makes no endpoint dependent. Six cases of
+`acceptsRowsWhoseEmptyMapsAreNotUsed` failed before. No tester has tried this second fix.
+
 **Still open.** `select('name')` on the lost map yields the label `name`, if there is one, instead of the lost key. That request is identical to a correct upsert that selects an
 empty map of properties and then matches by a label, so no rule serves both. The correct upsert is the common one. `refusesAnEmptyMapWhoseKeyMayHaveShadowedALabel` is expected to fail.
 

@@ -1,7 +1,7 @@
 # The release check of 0.3.0
 
-All runs shared one host with 32 cores. Unless a row says otherwise, they used c21fc5b5. The only later change to the product is
-[the drain of a stopping front server](bug-drain-closes-unread-requests.md).
+All runs shared one host with 32 cores. Unless a row says otherwise, they used c21fc5b5. The only later changes to the product are
+[the drain of a stopping front server](bug-drain-closes-unread-requests.md) and [the check of JavaScript's maps](bug-javascript-map-as-endpoint.md).
 
 | Check | Result |
 | --- | --- |

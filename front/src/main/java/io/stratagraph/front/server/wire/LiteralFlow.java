@@ -88,7 +88,7 @@ final class LiteralFlow {
         return isOption(step, Merge.onCreate) || isOption(step, Merge.onMatch);
     }
 
-    private static boolean isEndpointOption(Bytecode.Instruction step) {
+    static boolean isEndpointOption(Bytecode.Instruction step) {
         return isOption(step, Merge.outV) || isOption(step, Merge.inV);
     }
 

@@ -6,13 +6,14 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the merges whose match may depend on a {@code select()} of one of the given keys. Unlike {@link LiteralFlow}, it never loses track:
- * a value stays dependent until a step replaces it by a constant or by the value of an independent label.
+ * a value stays dependent until a step replaces it by a constant, a vertex or the value of an independent label.
  */
 final class SelectionFlow {
     /** These steps can recover earlier values, or build a map from no input. After one, every selection so far counts. */
@@ -57,7 +58,7 @@ final class SelectionFlow {
             String operator = step.getOperator();
             List<@Nullable Object> arguments = Arrays.asList(step.getArguments());
             isDependent = isDependent && !ignoresInput(steps, index);
-            boolean hasDependentMatch = LiteralFlow.isMerge(step) && isDependent && !startsWithoutInput(step);
+            boolean hasDependentMatch = LiteralFlow.isMerge(step) && isDependent && !hasChildWithoutInput(step);
             int previousCount = selectionCount;
             if (LiteralFlow.isSelection(steps, index)) {
                 countSelection(
@@ -70,8 +71,9 @@ final class SelectionFlow {
             isDependent |= hasSelection && !DISCARDING_STEPS.contains(operator);
             hasIndirectStep |= INDIRECT_STEPS.contains(operator)
                     || (operator.equals("select") && arguments.stream().anyMatch(Bytecode.class::isInstance));
-            if (LiteralFlow.isMerge(step)
-                    && (hasDependentMatch || hasSelection || (hasIndirectStep && selectionCount > 0))) {
+            // An endpoint is usually a vertex, which an upsert with fold() has often produced.
+            boolean hasIndirectMatch = hasIndirectStep && selectionCount > 0 && !LiteralFlow.isEndpointOption(step);
+            if (LiteralFlow.isMerge(step) && (hasDependentMatch || hasSelection || hasIndirectMatch)) {
                 dependentMerges.add(step);
             } else if (operator.equals("project") || (operator.equals("select") && arguments.size() > 1)) {
                 computedKeys.addAll(arguments);
@@ -117,6 +119,9 @@ final class SelectionFlow {
         Object[] arguments = steps.get(index).getArguments();
         return switch (steps.get(index).getOperator()) {
             case "constant" -> true;
+            case "V", "addV" -> Arrays.stream(arguments).noneMatch(Bytecode.class::isInstance);
+            case "mergeV" -> arguments.length == 1 && (arguments[0] instanceof Map || startsWithoutInput(arguments[0]));
+            case "coalesce", "map" -> Arrays.stream(arguments).allMatch(this::startsWithoutInput);
             case "select" ->
                 arguments.length == 1 && labels.contains(arguments[0]) && !computedKeys.contains(arguments[0]);
             case "project" -> {
@@ -125,16 +130,20 @@ final class SelectionFlow {
                                 || step.getOperator().equals("as"))
                         .filter(step -> step.getOperator().equals("by"))
                         .toList();
-                yield !modulators.isEmpty() && modulators.stream().allMatch(this::startsWithoutInput);
+                yield !modulators.isEmpty() && modulators.stream().allMatch(this::hasChildWithoutInput);
             }
             default -> false;
         };
     }
 
     /** Returns whether the last argument of {@code step} is a traversal that ignores its input. */
-    private boolean startsWithoutInput(Bytecode.Instruction step) {
-        return step.getArguments().length > 0
-                && step.getArguments()[step.getArguments().length - 1] instanceof Bytecode child
+    private boolean hasChildWithoutInput(Bytecode.Instruction step) {
+        Object[] arguments = step.getArguments();
+        return arguments.length > 0 && startsWithoutInput(arguments[arguments.length - 1]);
+    }
+
+    private boolean startsWithoutInput(@Nullable Object argument) {
+        return argument instanceof Bytecode child
                 && !child.getStepInstructions().isEmpty()
                 && ignoresInput(child.getStepInstructions(), 0);
     }

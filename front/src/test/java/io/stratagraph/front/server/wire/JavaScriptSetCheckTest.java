@@ -115,6 +115,12 @@ class JavaScriptSetCheckTest {
                 "g.inject(listRows).unfold().as('r').select('matches').unfold().as('p').mergeV(project('name').by(constant('a'))).option(onMatch, select('p'))",
                 "g.inject(rows).unfold().mergeE([(label): 'e', (from): Merge.outV, (to): 1]).option(Merge.outV, select('whole')).option(onCreate, select('lost'))",
                 "g.inject(rows).unfold().as('r').mergeV(select('whole')).as('v').select('r').select('lost').as('p').mergeE([(label): 'e', (from): Merge.outV, (to): 1]).option(Merge.outV, select('v')).option(onCreate, select('p'))",
+                "g.inject(rows).unfold().as('r').select('lost').as('p').mergeV(select('r').select('whole')).as('v').mergeE([(label): 'e', (from): Merge.outV, (to): 1]).option(Merge.outV, select('v')).option(onCreate, select('p'))",
+                "g.inject(rows).unfold().as('r').select('lost').as('p').mergeV(select('r').select('whole')).option(onMatch, select('p')).as('v').mergeE([(label): 'e', (from): Merge.outV, (to): 1]).option(Merge.outV, select('v')).option(onCreate, select('p'))",
+                "g.inject(rows).unfold().as('r').select('lost').as('p').V(2).as('v').mergeE([(label): 'e', (from): Merge.outV, (to): 1]).option(Merge.outV, select('v')).option(onCreate, select('p'))",
+                "g.inject(rows).unfold().as('r').select('lost').as('p').addV().as('v').mergeE([(label): 'e', (from): Merge.outV, (to): 1]).option(Merge.outV, select('v')).option(onCreate, select('p'))",
+                "g.inject(rows).unfold().as('r').select('lost').as('p').coalesce(V(2), addV()).as('v').mergeE([(label): 'e', (from): Merge.outV, (to): 1]).option(Merge.outV, select('v')).option(onCreate, select('p'))",
+                "g.inject(rows).unfold().as('r').select('lost').as('p').map(V(2).fold().coalesce(unfold(), addV())).as('v').mergeE([(label): 'e', (from): Merge.outV, (to): 1]).option(Merge.outV, select('v')).option(onCreate, select('p'))",
                 "g.inject(rows).unfold().constant([name: 'a']).mergeV()"
             })
     void acceptsRowsWhoseEmptyMapsAreNotUsed(String script) {
