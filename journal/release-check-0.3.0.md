@@ -9,9 +9,10 @@ All runs shared one host with 32 cores. Unless a row says otherwise, they used c
 | The other six | Three stopped in their set-up or control, and passed when run again at a lower load. Two expect a recovery [without consent](bug-known-L2-old-disks-without-consent.md); copies that give it pass. The stop behind HAProxy failed twice, and passed in 18 of 18 stops after its fix |
 | The four races | Three runs in a row pass, with the original scripts |
 | Random faults, and the three failures under benchmark load | Pass; [Guarantees](../docs/guarantees.md#results) has the figures. The scenarios had `--memory-mib 16000`. The run with 240 processes used 83950921 |
-| Simulator | 30,000 seeds from 1000001 pass. Of 3,000 earlier seeds with a lost majority, [900774 fails](bug-first-stored-map-not-flushed.md) |
+| Simulator | 30,000 seeds from 1000001 pass, 2,000 with a lost majority from 1100001, and 2,000 with expiry from 1200001. All 88 deliberate bugs are caught. Of 3,000 earlier seeds with a lost majority, [900774 fails](bug-first-stored-map-not-flushed.md) |
 | Differential test | 106,832 queries from seed 7001 agree |
 | Fuzzers | [One new difference](fuzzer-differences.md), which is open |
+| Known issues with a script | Four fail as expected. `stress_write_gap` and `cold_start` need an idle host, and were not run |
 | Upgrades, with an independent model's checker | 0.2.0 rolls forward, back and forward under load and is finalized; 0.1.0 upgrades after a kill; backups of both restore |
 
 ## Timed scenarios
