@@ -22,6 +22,8 @@
     <module>protocol</module>
     <module>storage</module>
     <module>index</module>
+    <module>transaction</module>
+    <module>query</module>
     <module>front</module>
     <module>server</module>
     <module>client</module>

@@ -7,34 +7,13 @@
     <version>0.3.0</version>
   </parent>
   <artifactId>stratagraph-front</artifactId>
-  <description>The front tier.</description>
+  <description>The front server: client protocols, sessions and operator commands.</description>
 
   <dependencies>
     <dependency>
-      <groupId>it.unimi.dsi</groupId>
-      <artifactId>fastutil-core</artifactId>
-    </dependency>
-    <dependency>
       <groupId>io.stratagraph</groupId>
-      <artifactId>stratagraph-protocol</artifactId>
+      <artifactId>stratagraph-query</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.tinkerpop</groupId>
-      <artifactId>gremlin-util</artifactId>
-    </dependency>
-    <dependency>
-      <!-- subgraph() collects its result in a TinkerGraph. -->
-      <groupId>org.apache.tinkerpop</groupId>
-      <artifactId>tinkergraph-gremlin</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.github.ben-manes.caffeine</groupId>
-      <artifactId>caffeine</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-lang3</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
@@ -45,18 +24,6 @@
       <artifactId>stratagraph-simulation</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
-    </dependency>
-    <dependency>
-      <!-- Its Gherkin scenarios are the corpus of the script parser's tests. -->
-      <groupId>org.apache.tinkerpop</groupId>
-      <artifactId>gremlin-test</artifactId>
-      <scope>test</scope>
-      <exclusions>
-        <exclusion>
-          <groupId>*</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-      </exclusions>
     </dependency>
     <dependency>
       <groupId>org.junit-pioneer</groupId>

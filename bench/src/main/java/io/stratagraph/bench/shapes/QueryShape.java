@@ -1,6 +1,6 @@
 package io.stratagraph.bench.shapes;
 
-import io.stratagraph.front.query.Query;
+import io.stratagraph.query.language.Query;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

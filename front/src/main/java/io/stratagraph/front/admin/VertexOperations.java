@@ -1,9 +1,7 @@
 package io.stratagraph.front.admin;
 
-import io.stratagraph.front.expiry.VertexDrop;
 import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.front.server.access.Role;
-import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.Codec;
@@ -14,6 +12,8 @@ import io.stratagraph.protocol.admin.AdminProtocol;
 import io.stratagraph.protocol.admin.AdminProtocol.DropProgress;
 import io.stratagraph.protocol.admin.AdminProtocol.DropRequest;
 import io.stratagraph.protocol.admin.AdminProtocol.IdType;
+import io.stratagraph.transaction.TransactionManager;
+import io.stratagraph.transaction.expiry.VertexDrop;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.stratagraph.front.load;
 
 import io.stratagraph.front.server.MemoryCharges;
-import io.stratagraph.front.transaction.GraphTransaction;
-import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.transaction.GraphTransaction;
+import io.stratagraph.transaction.TransactionManager;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 

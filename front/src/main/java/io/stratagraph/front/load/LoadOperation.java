@@ -2,10 +2,10 @@ package io.stratagraph.front.load;
 
 import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.front.server.access.Role;
-import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.protocol.load.LoadBatch;
 import io.stratagraph.protocol.load.LoadResult;
 import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.transaction.TransactionManager;
 import java.util.concurrent.CompletableFuture;
 
 /**

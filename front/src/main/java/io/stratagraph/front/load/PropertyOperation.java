@@ -2,13 +2,13 @@ package io.stratagraph.front.load;
 
 import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.front.server.access.Role;
-import io.stratagraph.front.transaction.GraphTransaction;
-import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.protocol.load.PropertyBatch;
+import io.stratagraph.transaction.GraphTransaction;
+import io.stratagraph.transaction.TransactionManager;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -2,14 +2,14 @@ package io.stratagraph.front.load;
 
 import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.front.server.access.Role;
-import io.stratagraph.front.transaction.GraphReader;
-import io.stratagraph.front.transaction.RestoreMarker;
-import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.protocol.backup.RestoreBatch;
 import io.stratagraph.protocol.load.LoadResult;
 import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.transaction.GraphReader;
+import io.stratagraph.transaction.RestoreMarker;
+import io.stratagraph.transaction.TransactionManager;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

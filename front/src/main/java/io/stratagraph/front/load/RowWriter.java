@@ -1,7 +1,5 @@
 package io.stratagraph.front.load;
 
-import io.stratagraph.front.transaction.GraphTransaction;
-import io.stratagraph.front.transaction.TransactionLimits;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.EdgeRecord;
@@ -12,6 +10,8 @@ import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.protocol.load.LoadBatch;
 import io.stratagraph.protocol.load.LoadResult;
 import io.stratagraph.protocol.load.LoadRow;
+import io.stratagraph.transaction.GraphTransaction;
+import io.stratagraph.transaction.TransactionLimits;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,12 +1,12 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.work.MemoryPool;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.runtime.work.WorkClass;
+import io.stratagraph.transaction.GraphTransaction;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package io.stratagraph.front.server;
 
 import io.stratagraph.front.server.access.Role;
-import io.stratagraph.front.transaction.TransactionLimits;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.MalformedDataException;
 import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.transaction.TransactionLimits;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;

@@ -1,7 +1,7 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.front.transaction.SessionClaim;
-import io.stratagraph.front.transaction.TransactionManager;
+import io.stratagraph.transaction.SessionClaim;
+import io.stratagraph.transaction.TransactionManager;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;

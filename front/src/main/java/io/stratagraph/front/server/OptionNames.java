@@ -1,7 +1,7 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.front.query.Query;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.query.language.Query;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;

@@ -1,7 +1,7 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.front.plan.build.Compilation;
-import io.stratagraph.front.query.Query;
+import io.stratagraph.query.language.Query;
+import io.stratagraph.query.plan.compiler.Compilation;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.work.RequestContext;
 

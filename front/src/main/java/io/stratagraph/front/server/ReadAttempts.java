@@ -1,10 +1,10 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.front.read.StorageRefusedException;
-import io.stratagraph.front.search.SnapshotExpiredException;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.storage.StorageMethods;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.transaction.read.StorageRefusedException;
+import io.stratagraph.transaction.search.SnapshotExpiredException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

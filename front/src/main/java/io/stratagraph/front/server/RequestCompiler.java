@@ -1,14 +1,14 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.front.plan.build.Compilation;
-import io.stratagraph.front.plan.build.QueryCompiler;
-import io.stratagraph.front.plan.cache.PlanCache;
-import io.stratagraph.front.plan.cache.PreparedScript;
-import io.stratagraph.front.query.Query;
 import io.stratagraph.front.server.wire.SessionIdSearch;
 import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.query.language.Query;
+import io.stratagraph.query.plan.cache.PlanCache;
+import io.stratagraph.query.plan.cache.PreparedScript;
+import io.stratagraph.query.plan.compiler.Compilation;
+import io.stratagraph.query.plan.compiler.QueryCompiler;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;

@@ -1,8 +1,8 @@
 package io.stratagraph.front.server;
 
 import io.netty.buffer.ByteBuf;
-import io.stratagraph.front.query.QueryLimits;
 import io.stratagraph.front.server.wire.WireRequest;
+import io.stratagraph.query.language.QueryLimits;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.work.MemoryAccount;
 import io.stratagraph.runtime.work.MemoryPool;

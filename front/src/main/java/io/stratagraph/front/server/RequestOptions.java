@@ -1,9 +1,9 @@
 package io.stratagraph.front.server;
 
-import static io.stratagraph.front.query.Query.IDEMPOTENCY_KEY;
+import static io.stratagraph.query.language.Query.IDEMPOTENCY_KEY;
 
-import io.stratagraph.front.transaction.Isolation;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.transaction.Isolation;
 import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;

@@ -1,10 +1,10 @@
 package io.stratagraph.front.server;
 
 import io.netty.buffer.ByteBuf;
-import io.stratagraph.front.execution.ResultSink;
-import io.stratagraph.front.plan.value.Values;
-import io.stratagraph.front.query.QueryLimits;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.query.execution.ResultSink;
+import io.stratagraph.query.language.QueryLimits;
+import io.stratagraph.query.plan.value.Values;
 import io.stratagraph.runtime.work.WorkClass;
 import java.util.AbstractList;
 import java.util.ArrayDeque;

@@ -1,19 +1,19 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.front.query.Query;
-import io.stratagraph.front.query.TransactionControl;
 import io.stratagraph.front.server.access.Login;
-import io.stratagraph.front.transaction.GraphTransaction;
-import io.stratagraph.front.transaction.SessionClaim;
-import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.query.language.Query;
+import io.stratagraph.query.language.TransactionControl;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.work.MemoryAccount;
 import io.stratagraph.runtime.work.MemoryPool;
 import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.transaction.GraphTransaction;
+import io.stratagraph.transaction.SessionClaim;
+import io.stratagraph.transaction.TransactionManager;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.front.transaction.SessionClaim;
-import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.runtime.work.MemoryPool;
+import io.stratagraph.transaction.SessionClaim;
+import io.stratagraph.transaction.TransactionManager;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

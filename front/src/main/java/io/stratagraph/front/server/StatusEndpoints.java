@@ -2,11 +2,11 @@ package io.stratagraph.front.server;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.stratagraph.front.query.Query;
 import io.stratagraph.front.server.access.Login;
 import io.stratagraph.front.server.access.Role;
 import io.stratagraph.model.ClusterId;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.query.language.Query;
 import io.stratagraph.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.stratagraph.front.server;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stratagraph.front.read.StorageRefusedException;
 import io.stratagraph.protocol.storage.StorageMethods;
+import io.stratagraph.transaction.read.StorageRefusedException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.params.ParameterizedTest;

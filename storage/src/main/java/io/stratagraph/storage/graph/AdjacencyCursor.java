@@ -2,6 +2,7 @@ package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.typed.Codecs;
+import io.stratagraph.storage.format.StoredEntry;
 import java.util.List;
 
 /**

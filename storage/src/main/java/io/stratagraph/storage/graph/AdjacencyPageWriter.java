@@ -8,6 +8,7 @@ import io.stratagraph.model.graph.EdgeRuns;
 import io.stratagraph.model.query.AdjacencyPage;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.NumberSummary;
+import io.stratagraph.storage.format.EdgeFormat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,6 +1,10 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.runtime.KeyValueReader;
+import io.stratagraph.runtime.cache.Slice;
+import io.stratagraph.storage.format.EdgeFormat;
+import io.stratagraph.storage.format.KeyLayout;
+import io.stratagraph.storage.format.NameDictionary;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;

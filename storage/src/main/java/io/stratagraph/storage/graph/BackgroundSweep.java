@@ -4,6 +4,8 @@ import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.work.WorkClass;
+import io.stratagraph.storage.format.KeyLayout;
+import io.stratagraph.storage.format.StoredEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

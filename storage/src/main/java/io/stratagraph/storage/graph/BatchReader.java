@@ -7,6 +7,9 @@ import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.storage.format.KeyLayout;
+import io.stratagraph.storage.format.KeySpace;
+import io.stratagraph.storage.format.NameDictionary;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 

@@ -1,6 +1,10 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.runtime.WriteBatch;
+import io.stratagraph.runtime.cache.Slice;
+import io.stratagraph.storage.format.KeyLayout;
+import io.stratagraph.storage.format.RowDelta;
+import io.stratagraph.storage.format.RowStub;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;

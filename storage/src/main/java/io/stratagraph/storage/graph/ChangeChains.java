@@ -2,6 +2,7 @@ package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.storage.StorageMethods;
+import io.stratagraph.storage.format.KeyLayout;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;

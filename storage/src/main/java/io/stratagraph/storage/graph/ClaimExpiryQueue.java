@@ -2,7 +2,10 @@ package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.graph.ClaimKey;
+import io.stratagraph.runtime.cache.Slice;
 import io.stratagraph.runtime.work.WorkClass;
+import io.stratagraph.storage.format.KeyLayout;
+import io.stratagraph.storage.format.KeySpace;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

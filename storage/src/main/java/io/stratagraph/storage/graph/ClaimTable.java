@@ -7,6 +7,9 @@ import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.Schema;
+import io.stratagraph.runtime.cache.Slice;
+import io.stratagraph.storage.format.KeyLayout;
+import io.stratagraph.storage.format.KeySpace;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

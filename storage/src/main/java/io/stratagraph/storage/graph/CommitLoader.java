@@ -2,7 +2,9 @@ package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.runtime.cache.Slice;
 import io.stratagraph.runtime.work.WorkClass;
+import io.stratagraph.storage.format.KeyLayout;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,8 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.runtime.WriteBatch;
+import io.stratagraph.runtime.cache.Slice;
+import io.stratagraph.storage.format.KeyLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -3,6 +3,9 @@ package io.stratagraph.storage.graph;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.storage.format.KeyLayout;
+import io.stratagraph.storage.format.KeySpace;
+import io.stratagraph.storage.format.StoredEntry;
 import java.util.function.IntConsumer;
 
 /** Frees the disk space of the claims of dropped unique indexes. {@link ClaimTable} refuses to read them meanwhile. */

@@ -2,6 +2,8 @@ package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.schema.EdgeOrder;
+import io.stratagraph.storage.format.KeyLayout;
+import io.stratagraph.storage.format.NameDictionary;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

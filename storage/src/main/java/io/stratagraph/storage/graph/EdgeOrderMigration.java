@@ -1,6 +1,9 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.storage.format.KeyLayout;
+import io.stratagraph.storage.format.KeySpace;
+import io.stratagraph.storage.format.StoredEntry;
 
 /**
  * Moves the existing edges of one replica to the lists of a new edge order. New edges go to the new lists at once and

@@ -6,6 +6,10 @@ import io.stratagraph.model.query.ExpiryPredicates;
 import io.stratagraph.model.schema.ExpiryRule;
 import io.stratagraph.protocol.expiry.ExpiryMethods.ExpiryScan;
 import io.stratagraph.protocol.storage.ReadResult;
+import io.stratagraph.storage.format.EdgeFormat;
+import io.stratagraph.storage.format.KeyLayout;
+import io.stratagraph.storage.format.KeySpace;
+import io.stratagraph.storage.format.NameDictionary;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -66,7 +70,8 @@ record ExpiryScanner(KeyLayout layout, NameDictionary names, ExpiryScan scan) {
                         ? new ReadResult.VertexScan(vertices, page.examinedCount(), cursor)
                         : new ReadResult.EdgeScan(edges, page.examinedCount(), cursor),
                 new KeyRange(
-                        startKey, nextKey == null ? layout.getRange(getSpace()).toKey() : nextKey),
+                        startKey,
+                        nextKey == null ? KeyRange.ofSpace(layout, getSpace()).toKey() : nextKey),
                 invalidTimeKeys);
     }
 

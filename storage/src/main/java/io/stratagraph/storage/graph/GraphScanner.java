@@ -5,6 +5,12 @@ import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
+import io.stratagraph.runtime.cache.Slice;
+import io.stratagraph.storage.format.EdgeFormat;
+import io.stratagraph.storage.format.KeyLayout;
+import io.stratagraph.storage.format.KeySpace;
+import io.stratagraph.storage.format.NameDictionary;
+import io.stratagraph.storage.format.VertexRow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -82,7 +88,7 @@ final class GraphScanner {
             byte @Nullable [] cursor,
             int maxExamined,
             BiConsumer<byte[], byte[]> visitor) {
-        KeyRange range = layout.getRange(space);
+        KeyRange range = KeyRange.ofSpace(layout, space);
         if (cursor != null) {
             range = range.intersect(new KeyRange(cursor, range.toKey()));
         }

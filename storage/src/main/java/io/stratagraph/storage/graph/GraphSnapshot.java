@@ -8,6 +8,8 @@ import io.stratagraph.protocol.backup.BackupMethods;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.runtime.KeyValueSnapshot;
+import io.stratagraph.storage.format.KeyLayout;
+import io.stratagraph.storage.format.NameDictionary;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.function.Consumer;

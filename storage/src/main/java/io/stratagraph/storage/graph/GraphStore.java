@@ -25,6 +25,11 @@ import io.stratagraph.runtime.KeyValueSnapshot;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.runtime.work.WorkClass;
+import io.stratagraph.storage.format.EdgeFormat;
+import io.stratagraph.storage.format.KeyLayout;
+import io.stratagraph.storage.format.KeySpace;
+import io.stratagraph.storage.format.NameDictionary;
+import io.stratagraph.storage.format.StoredEntry;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -326,7 +331,11 @@ public final class GraphStore implements AutoCloseable {
         store.checkDiskCapacity(WorkClass.BACKGROUND);
         ExpiryScanner scanner = new ExpiryScanner(layout, names.getReadOnlyCopy(), scan);
         return store.scanAsync(
-                        layout.getRange(scanner.getSpace()), timestamp, WorkClass.BACKGROUND, null, scanner::readPage)
+                        KeyRange.ofSpace(layout, scanner.getSpace()),
+                        timestamp,
+                        WorkClass.BACKGROUND,
+                        null,
+                        scanner::readPage)
                 .thenApply(page -> {
                     invalidExpiryTimes.recordPage(page, scan.rules());
                     return page.expired();
@@ -387,7 +396,7 @@ public final class GraphStore implements AutoCloseable {
         NavigableMap<byte[], byte @Nullable []> overlay = Overlay.create();
         StoreView view = store.createLoopView(timestamp);
         for (KeySpace space : spaces) {
-            NavigableMap<byte[], byte @Nullable []> changes = view.createOverlay(layout.getRange(space));
+            NavigableMap<byte[], byte @Nullable []> changes = view.createOverlay(KeyRange.ofSpace(layout, space));
             overlay.putAll(changes);
             if (space == KeySpace.OUT_EDGE) {
                 overlay.putAll(new EdgeFormat(layout, names).deriveLookupKeys(changes));
@@ -518,7 +527,7 @@ public final class GraphStore implements AutoCloseable {
         store.checkDiskCapacity(WorkClass.BACKGROUND);
         NameDictionary sharedNames = names.getReadOnlyCopy();
         return store.scanAsync(
-                layout.getRange(space),
+                KeyRange.ofSpace(layout, space),
                 timestamp,
                 WorkClass.BACKGROUND,
                 context,

@@ -1,5 +1,8 @@
 package io.stratagraph.storage.graph;
 
+import io.stratagraph.runtime.cache.Slice;
+import io.stratagraph.storage.format.KeyLayout;
+import io.stratagraph.storage.format.VertexRow;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,8 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.Timestamps;
+import io.stratagraph.runtime.cache.Slice;
+import io.stratagraph.storage.format.KeyLayout;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;

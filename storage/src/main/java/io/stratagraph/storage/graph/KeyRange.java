@@ -2,10 +2,16 @@ package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.model.query.ValuePredicate;
+import io.stratagraph.storage.format.KeyLayout;
+import io.stratagraph.storage.format.KeySpace;
 import java.util.Arrays;
 
 /** The keys with {@code fromKey <= key < toKey}. */
 record KeyRange(byte[] fromKey, byte[] toKey) {
+    static KeyRange ofSpace(KeyLayout layout, KeySpace space) {
+        return new KeyRange(layout.getFirstKey(space), layout.getEndKey(space));
+    }
+
     static KeyRange ofPrefix(byte[] keyPrefix) {
         return new KeyRange(keyPrefix, KeyPrefixes.getPrefixEnd(keyPrefix));
     }

@@ -1,6 +1,7 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.storage.format.KeySpace;
 import java.util.function.Function;
 
 /**

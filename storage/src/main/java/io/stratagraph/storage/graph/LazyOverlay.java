@@ -1,5 +1,6 @@
 package io.stratagraph.storage.graph;
 
+import io.stratagraph.runtime.cache.Slice;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.ints.IntHeaps;

@@ -1,6 +1,8 @@
 package io.stratagraph.storage.graph;
 
+import io.stratagraph.runtime.cache.Slice;
 import io.stratagraph.runtime.work.WorkClass;
+import io.stratagraph.storage.format.RowStub;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

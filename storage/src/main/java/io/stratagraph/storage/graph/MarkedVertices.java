@@ -4,6 +4,7 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.KeyValueReader;
+import io.stratagraph.runtime.cache.Slice;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -1,6 +1,9 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.runtime.KeyValueReader;
+import io.stratagraph.runtime.cache.Slice;
+import io.stratagraph.storage.format.RowDelta;
+import io.stratagraph.storage.format.RowStub;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.stratagraph.storage.graph;
 
+import io.stratagraph.runtime.cache.Slice;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;

@@ -6,6 +6,10 @@ import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.runtime.cache.Slice;
+import io.stratagraph.storage.format.KeyLayout;
+import io.stratagraph.storage.format.KeySpace;
+import io.stratagraph.storage.format.NameDictionary;
 import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.Collections;
@@ -47,7 +51,7 @@ final class PostingScanner {
             int maxExamined,
             boolean splitsVertices,
             Consumer<IntentRecord> postings) {
-        KeyRange range = layout.getRange(KeySpace.VERTEX);
+        KeyRange range = KeyRange.ofSpace(layout, KeySpace.VERTEX);
         if (cursor != null) {
             range = range.intersect(new KeyRange(Arrays.copyOf(cursor, layout.getUnitLength(cursor)), range.toKey()));
         }

@@ -1,5 +1,6 @@
 package io.stratagraph.storage.graph;
 
+import io.stratagraph.runtime.cache.Slice;
 import io.stratagraph.runtime.work.ResumableTask;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,7 +3,13 @@ package io.stratagraph.storage.graph;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.query.SearchCondition;
 import io.stratagraph.model.query.WordTestBudget;
+import io.stratagraph.runtime.cache.Slice;
 import io.stratagraph.runtime.work.WorkClass;
+import io.stratagraph.storage.format.KeyLayout;
+import io.stratagraph.storage.format.KeySpace;
+import io.stratagraph.storage.format.NameDictionary;
+import io.stratagraph.storage.format.RowStub;
+import io.stratagraph.storage.format.VertexRow;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -68,7 +74,7 @@ public final class SearchMatcher {
         List<SearchCondition> backgroundSearches =
                 (usesLargeBudget ? WordTestBudget.createLarge() : WordTestBudget.createSmall()).limitSearches(searches);
         CompletableFuture<Boolean> result = store.scanAsync(
-                layout.getRange(KeySpace.VERTEX),
+                KeyRange.ofSpace(layout, KeySpace.VERTEX),
                 Long.MAX_VALUE,
                 WorkClass.COMMIT,
                 null,

@@ -6,6 +6,10 @@ import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.protocol.backup.BackupMethods;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
+import io.stratagraph.storage.format.EdgeFormat;
+import io.stratagraph.storage.format.KeyLayout;
+import io.stratagraph.storage.format.KeySpace;
+import io.stratagraph.storage.format.NameDictionary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

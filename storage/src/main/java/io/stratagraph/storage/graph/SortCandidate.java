@@ -3,6 +3,8 @@ package io.stratagraph.storage.graph;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.value.GremlinValues;
+import io.stratagraph.storage.format.EdgeFormat;
+import io.stratagraph.storage.format.StoredEntry;
 import org.jspecify.annotations.Nullable;
 
 /** A stored edge half with the value by which a query sorts it. Its record is decoded only to break a tie. */

@@ -1,5 +1,7 @@
 package io.stratagraph.storage.graph;
 
+import io.stratagraph.runtime.cache.Slice;
+import io.stratagraph.storage.format.StoredEntry;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

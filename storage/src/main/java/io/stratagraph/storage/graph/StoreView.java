@@ -1,6 +1,8 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.runtime.KeyValueReader;
+import io.stratagraph.runtime.cache.Slice;
+import io.stratagraph.storage.format.KeyLayout;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.Map;

@@ -9,6 +9,8 @@ import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.WriteBatch;
+import io.stratagraph.storage.format.KeyLayout;
+import io.stratagraph.storage.format.KeySpace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

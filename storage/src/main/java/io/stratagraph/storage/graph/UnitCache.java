@@ -1,6 +1,12 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.runtime.cache.CacheTable;
+import io.stratagraph.runtime.cache.ChunkedCache;
+import io.stratagraph.runtime.cache.ReadCache;
+import io.stratagraph.runtime.cache.Slice;
+import io.stratagraph.storage.format.KeyLayout;
+import io.stratagraph.storage.format.KeySpace;
 import org.jspecify.annotations.Nullable;
 
 /** One partition's part of a loop's {@link ReadCache}. It maps the key of a unit to its newest value; see {@link UnitKind}. */

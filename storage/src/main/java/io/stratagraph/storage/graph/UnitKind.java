@@ -1,5 +1,7 @@
 package io.stratagraph.storage.graph;
 
+import io.stratagraph.storage.format.RowStub;
+
 /** The units in which keys are loaded and cached. The key of each is a prefix of the stored keys that it covers. */
 enum UnitKind {
     /** A vertex row or its {@link RowStub}, or a claim. Empty means absent. */

@@ -1,6 +1,8 @@
 package io.stratagraph.storage.graph;
 
+import io.stratagraph.runtime.cache.Slice;
 import io.stratagraph.runtime.work.WorkClass;
+import io.stratagraph.storage.format.KeyLayout;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,5 +1,6 @@
 package io.stratagraph.storage.graph;
 
+import io.stratagraph.storage.format.RowDelta;
 import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.TreeMap;

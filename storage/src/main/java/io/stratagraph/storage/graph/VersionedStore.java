@@ -5,8 +5,16 @@ import io.stratagraph.protocol.storage.StorageMethods;
 import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.KeyValueSnapshot;
 import io.stratagraph.runtime.KeyValueStore;
+import io.stratagraph.runtime.cache.CacheTable;
+import io.stratagraph.runtime.cache.Slice;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.runtime.work.WorkClass;
+import io.stratagraph.storage.format.EdgeFormat;
+import io.stratagraph.storage.format.KeyLayout;
+import io.stratagraph.storage.format.KeySpace;
+import io.stratagraph.storage.format.RowDelta;
+import io.stratagraph.storage.format.RowStub;
+import io.stratagraph.storage.format.StoredEntry;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -209,7 +217,7 @@ final class VersionedStore {
     private NavigableMap<byte[], byte @Nullable []> getUnwrittenEdges(byte[] edgeKey) {
         return unwrittenEdgesByBucket.computeIfAbsent(layout.getBucket(edgeKey), bucket -> {
             NavigableMap<byte[], byte @Nullable []> overlay = Overlay.create();
-            KeyRange space = layout.getRange(KeySpace.fromOrdinal(layout.getSpaceOrdinal(edgeKey)));
+            KeyRange space = KeyRange.ofSpace(layout, KeySpace.fromOrdinal(layout.getSpaceOrdinal(edgeKey)));
             Overlay.redo(overlay, log.findChangesFrom(bucket, writtenAddress, space));
             return overlay;
         });
@@ -308,7 +316,7 @@ final class VersionedStore {
                 layout,
                 log,
                 writtenAddress,
-                unwrittenRows.copyRange(layout.getRange(KeySpace.VERTEX)),
+                unwrittenRows.copyRange(KeyRange.ofSpace(layout, KeySpace.VERTEX)),
                 timestamp);
     }
 
@@ -443,7 +451,8 @@ final class VersionedStore {
     }
 
     DirtyState captureDirtyState(StoredEntry header, LookupKeyWriter lookupKeys, LabelWriter labels) {
-        NavigableMap<byte[], byte @Nullable []> entries = unwrittenRows.copyRange(layout.getRange(KeySpace.VERTEX));
+        NavigableMap<byte[], byte @Nullable []> entries =
+                unwrittenRows.copyRange(KeyRange.ofSpace(layout, KeySpace.VERTEX));
         entries.put(header.key(), header.value());
         return new DirtyState(
                 log.sliceFrom(writtenAddress),

@@ -4,6 +4,9 @@ import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.runtime.cache.Slice;
+import io.stratagraph.storage.format.NameDictionary;
+import io.stratagraph.storage.format.VertexRow;
 import java.util.List;
 
 /** Evaluates the labels and filters of a {@link VertexQuery} on stored rows, decoding only the filtered values. */

@@ -1,6 +1,9 @@
 package io.stratagraph.storage.graph;
 
-import io.stratagraph.storage.graph.CacheTable.Insertion;
+import io.stratagraph.runtime.cache.CacheTable;
+import io.stratagraph.runtime.cache.CacheTable.Insertion;
+import io.stratagraph.runtime.cache.ChunkedCache;
+import io.stratagraph.storage.format.KeySpace;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;

@@ -16,6 +16,8 @@ import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.WriteBatch;
+import io.stratagraph.storage.format.KeyLayout;
+import io.stratagraph.storage.format.KeySpace;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -91,7 +93,7 @@ class LabelKeysTest {
         byte[] firstCountKey = new StoredMetadata(layout).getLabelCountKey(KeySpace.VERTEX, LabelWriter.ANY_LABEL);
         WriteBatch batch = new WriteBatch();
         for (KeyRange range : List.of(
-                layout.getRange(KeySpace.VERTEX_BY_LABEL),
+                KeyRange.ofSpace(layout, KeySpace.VERTEX_BY_LABEL),
                 new KeyRange(firstCountKey, layout.getEndKey(KeySpace.METADATA)))) {
             try (KeyValueIterator entries = fixture.disk.scan(range.fromKey(), range.toKey())) {
                 while (entries.next()) {

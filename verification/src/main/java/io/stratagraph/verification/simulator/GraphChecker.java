@@ -1,11 +1,11 @@
 package io.stratagraph.verification.simulator;
 
-import io.stratagraph.front.read.Page;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.protocol.audit.AuditReport;
 import io.stratagraph.protocol.audit.GraphAudit;
 import io.stratagraph.protocol.storage.LabelCounts;
+import io.stratagraph.transaction.read.Page;
 import io.stratagraph.verification.simulator.cluster.FrontProcess;
 import io.stratagraph.verification.simulator.cluster.OperatorClient;
 import io.stratagraph.verification.simulator.cluster.SimulatedCluster;

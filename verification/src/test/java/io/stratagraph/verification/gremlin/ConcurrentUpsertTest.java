@@ -4,7 +4,7 @@ import static io.stratagraph.verification.gremlin.DriverErrors.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.stratagraph.front.query.Query;
+import io.stratagraph.query.language.Query;
 import io.stratagraph.verification.cluster.TestCluster;
 import java.nio.file.Path;
 import java.util.Iterator;

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import io.stratagraph.cli.cluster.ClusterLayout;
-import io.stratagraph.front.query.QueryLimits;
 import io.stratagraph.protocol.cluster.ClusterShape;
+import io.stratagraph.query.language.QueryLimits;
 import io.stratagraph.verification.cluster.TestCluster;
 import java.net.URI;
 import java.net.http.HttpClient;

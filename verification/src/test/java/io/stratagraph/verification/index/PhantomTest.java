@@ -4,8 +4,6 @@ import static io.stratagraph.verification.index.Front.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.front.admin.ClusterOperations;
-import io.stratagraph.front.transaction.GraphTransaction;
-import io.stratagraph.front.transaction.Isolation;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.Slots;
@@ -22,6 +20,8 @@ import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.RpcMethod;
 import io.stratagraph.simulation.SimulatedMessage;
 import io.stratagraph.simulation.SimulatedNode;
+import io.stratagraph.transaction.GraphTransaction;
+import io.stratagraph.transaction.Isolation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.front.load.RestoreOperations;
 import io.stratagraph.front.server.AdminOperation;
-import io.stratagraph.front.transaction.RestoreMarker;
 import io.stratagraph.protocol.backup.RestoreBatch;
+import io.stratagraph.transaction.RestoreMarker;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;

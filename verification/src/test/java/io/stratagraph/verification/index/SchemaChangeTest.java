@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.front.admin.schema.SchemaStore;
-import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.Timestamps;
@@ -26,6 +25,7 @@ import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.storage.StorageMethods;
 import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.simulation.SimulatedMessage;
+import io.stratagraph.transaction.GraphTransaction;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -3,10 +3,10 @@ package io.stratagraph.verification.index;
 import static io.stratagraph.verification.index.Front.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.transaction.GraphTransaction;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -2,7 +2,6 @@ package io.stratagraph.verification.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stratagraph.front.transaction.RestoreMarker;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
@@ -13,6 +12,7 @@ import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.expiry.ExpiryMethods;
 import io.stratagraph.simulation.LoopConditions;
 import io.stratagraph.simulation.SimulatedNode;
+import io.stratagraph.transaction.RestoreMarker;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

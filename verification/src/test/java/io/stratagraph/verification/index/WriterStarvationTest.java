@@ -3,7 +3,6 @@ package io.stratagraph.verification.index;
 import static io.stratagraph.verification.index.Front.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.graph.VertexRecord;
@@ -11,6 +10,7 @@ import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.transaction.GraphTransaction;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

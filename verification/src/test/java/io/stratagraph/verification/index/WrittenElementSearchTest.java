@@ -6,7 +6,6 @@ import static io.stratagraph.verification.index.Front.toProperties;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
@@ -14,6 +13,7 @@ import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.transaction.GraphTransaction;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;

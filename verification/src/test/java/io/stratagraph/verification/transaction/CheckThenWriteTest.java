@@ -2,8 +2,6 @@ package io.stratagraph.verification.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stratagraph.front.transaction.GraphTransaction;
-import io.stratagraph.front.transaction.Isolation;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
@@ -15,6 +13,8 @@ import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.transaction.GraphTransaction;
+import io.stratagraph.transaction.Isolation;
 import io.stratagraph.verification.index.Front;
 import io.stratagraph.verification.index.IndexCluster;
 import java.time.Duration;

@@ -2,7 +2,6 @@ package io.stratagraph.verification.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.Slots;
@@ -15,6 +14,7 @@ import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.simulation.NetworkConditions;
 import io.stratagraph.simulation.Simulation;
+import io.stratagraph.transaction.GraphTransaction;
 import io.stratagraph.verification.index.Front;
 import io.stratagraph.verification.index.IndexCluster;
 import java.time.Duration;

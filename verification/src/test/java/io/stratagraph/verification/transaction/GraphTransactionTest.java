@@ -3,10 +3,10 @@ package io.stratagraph.verification.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stratagraph.front.read.StorageRefusedException;
-import io.stratagraph.front.search.SnapshotExpiredException;
-import io.stratagraph.front.transaction.TransactionLimits;
 import io.stratagraph.model.ElementId;
+import io.stratagraph.transaction.TransactionLimits;
+import io.stratagraph.transaction.read.StorageRefusedException;
+import io.stratagraph.transaction.search.SnapshotExpiredException;
 import io.stratagraph.verification.index.Front;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

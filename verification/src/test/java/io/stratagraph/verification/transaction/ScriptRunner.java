@@ -1,19 +1,19 @@
 package io.stratagraph.verification.transaction;
 
-import io.stratagraph.front.execution.QueryDriver;
-import io.stratagraph.front.execution.ResultSink;
-import io.stratagraph.front.plan.build.Compilation;
-import io.stratagraph.front.plan.build.QueryCompiler;
-import io.stratagraph.front.query.Query;
-import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.query.execution.QueryDriver;
+import io.stratagraph.query.execution.ResultSink;
+import io.stratagraph.query.language.Query;
+import io.stratagraph.query.plan.compiler.Compilation;
+import io.stratagraph.query.plan.compiler.QueryCompiler;
 import io.stratagraph.runtime.work.MemoryPool;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.simulation.Simulation;
+import io.stratagraph.transaction.GraphTransaction;
 import io.stratagraph.verification.index.Front;
 import io.stratagraph.verification.index.IndexCluster;
 import java.util.ArrayList;

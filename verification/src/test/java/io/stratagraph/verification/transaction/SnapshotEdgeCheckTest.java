@@ -2,8 +2,8 @@ package io.stratagraph.verification.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stratagraph.front.transaction.GraphTransaction;
-import io.stratagraph.front.transaction.Isolation;
+import io.stratagraph.transaction.GraphTransaction;
+import io.stratagraph.transaction.Isolation;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
@@ -12,6 +11,7 @@ import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.transaction.GraphTransaction;
 import io.stratagraph.verification.index.Front;
 import java.util.Collections;
 import java.util.HashMap;

@@ -1,7 +1,6 @@
 package io.stratagraph.front.admin.schema;
 
 import io.stratagraph.front.admin.index.ReplicaClient;
-import io.stratagraph.front.search.IndexClient;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
@@ -16,6 +15,7 @@ import io.stratagraph.protocol.index.Postings;
 import io.stratagraph.protocol.index.ReplicaStatus;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.transaction.search.IndexClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

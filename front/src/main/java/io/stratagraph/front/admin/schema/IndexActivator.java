@@ -1,7 +1,5 @@
 package io.stratagraph.front.admin.schema;
 
-import io.stratagraph.front.transaction.ClaimBackfill;
-import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.Codec;
@@ -21,6 +19,8 @@ import io.stratagraph.protocol.storage.StorageMethods.EdgeOrderRequest;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.transaction.ClaimBackfill;
+import io.stratagraph.transaction.TransactionManager;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,11 +1,11 @@
 package io.stratagraph.front.admin.schema;
 
-import io.stratagraph.front.read.Page;
-import io.stratagraph.front.transaction.GraphReader;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.transaction.GraphReader;
+import io.stratagraph.transaction.read.Page;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

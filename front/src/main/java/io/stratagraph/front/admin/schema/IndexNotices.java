@@ -1,11 +1,11 @@
 package io.stratagraph.front.admin.schema;
 
-import io.stratagraph.front.transaction.DuplicateRegistry;
-import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.transaction.DuplicateRegistry;
+import io.stratagraph.transaction.TransactionManager;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

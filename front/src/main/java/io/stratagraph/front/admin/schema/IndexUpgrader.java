@@ -1,8 +1,5 @@
 package io.stratagraph.front.admin.schema;
 
-import io.stratagraph.front.transaction.ClaimBackfill;
-import io.stratagraph.front.transaction.GraphTransaction;
-import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.KeyFormat;
@@ -12,6 +9,9 @@ import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.transaction.ClaimBackfill;
+import io.stratagraph.transaction.GraphTransaction;
+import io.stratagraph.transaction.TransactionManager;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

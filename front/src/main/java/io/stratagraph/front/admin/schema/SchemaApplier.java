@@ -1,10 +1,10 @@
 package io.stratagraph.front.admin.schema;
 
-import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.admin.ApplyOptions;
 import io.stratagraph.protocol.admin.SchemaChange;
+import io.stratagraph.transaction.TransactionManager;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

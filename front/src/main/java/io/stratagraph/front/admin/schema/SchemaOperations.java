@@ -3,11 +3,11 @@ package io.stratagraph.front.admin.schema;
 import io.stratagraph.front.admin.JsonOperation;
 import io.stratagraph.front.server.AdminOperation;
 import io.stratagraph.front.server.access.Role;
-import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.protocol.admin.AdminProtocol;
 import io.stratagraph.protocol.admin.SchemaReport;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.transaction.TransactionManager;
 import java.util.List;
 
 /**

@@ -1,13 +1,13 @@
 package io.stratagraph.front.admin.schema;
 
-import io.stratagraph.front.transaction.ClaimBackfill;
-import io.stratagraph.front.transaction.DuplicateRegistry;
-import io.stratagraph.front.transaction.GraphTransaction;
-import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.transaction.ClaimBackfill;
+import io.stratagraph.transaction.DuplicateRegistry;
+import io.stratagraph.transaction.GraphTransaction;
+import io.stratagraph.transaction.TransactionManager;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;

@@ -1,8 +1,8 @@
 package io.stratagraph.front.server.wire;
 
-import io.stratagraph.front.query.Query;
-import io.stratagraph.front.query.Statement;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.query.language.Query;
+import io.stratagraph.query.language.Statement;
 import java.math.BigDecimal;
 import java.util.Collection;
 import java.util.List;

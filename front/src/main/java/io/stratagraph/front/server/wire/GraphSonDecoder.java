@@ -3,7 +3,7 @@ package io.stratagraph.front.server.wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.Unpooled;
-import io.stratagraph.front.query.QueryLimits;
+import io.stratagraph.query.language.QueryLimits;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.stratagraph.front.server.wire;
 
-import io.stratagraph.front.query.QueryLimits;
+import io.stratagraph.query.language.QueryLimits;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Locale;

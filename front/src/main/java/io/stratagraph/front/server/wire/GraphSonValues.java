@@ -1,10 +1,10 @@
 package io.stratagraph.front.server.wire;
 
-import io.stratagraph.front.query.AllowedClasses;
-import io.stratagraph.front.query.Predicates;
-import io.stratagraph.front.query.SourceInstructions;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.value.Dates;
+import io.stratagraph.query.language.AllowedClasses;
+import io.stratagraph.query.language.Predicates;
+import io.stratagraph.query.language.SourceInstructions;
 import java.math.BigInteger;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;

@@ -1,7 +1,7 @@
 package io.stratagraph.front.server.wire;
 
-import io.stratagraph.front.query.Query;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.query.language.Query;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;

@@ -1,7 +1,7 @@
 package io.stratagraph.front.server.wire;
 
 import io.netty.buffer.ByteBuf;
-import io.stratagraph.front.query.Statement;
+import io.stratagraph.query.language.Statement;
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
 import org.apache.tinkerpop.gremlin.util.Tokens;

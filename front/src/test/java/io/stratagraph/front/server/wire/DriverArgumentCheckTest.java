@@ -3,8 +3,8 @@ package io.stratagraph.front.server.wire;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stratagraph.front.query.Predicates;
 import io.stratagraph.front.server.wire.WireFormatTest.Format;
+import io.stratagraph.query.language.Predicates;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;

@@ -2,8 +2,8 @@ package io.stratagraph.front.server.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stratagraph.front.query.Query;
 import io.stratagraph.front.server.wire.WireFormatTest.Format;
+import io.stratagraph.query.language.Query;
 import java.io.IOException;
 import java.util.Map;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;

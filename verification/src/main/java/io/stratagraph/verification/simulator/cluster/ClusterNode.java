@@ -1,8 +1,5 @@
 package io.stratagraph.verification.simulator.cluster;
 
-import io.stratagraph.front.expiry.ExpiryOptions;
-import io.stratagraph.front.expiry.ExpirySweeper;
-import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.index.IndexNode;
 import io.stratagraph.model.VersionRange;
 import io.stratagraph.protocol.cluster.ClusterView;
@@ -15,6 +12,9 @@ import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.storage.StorageNode;
+import io.stratagraph.transaction.TransactionManager;
+import io.stratagraph.transaction.expiry.ExpiryOptions;
+import io.stratagraph.transaction.expiry.ExpirySweeper;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package io.stratagraph.verification.simulator.cluster;
 
-import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.transaction.TransactionManager;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

@@ -1,6 +1,5 @@
 package io.stratagraph.verification.simulator.history;
 
-import io.stratagraph.front.transaction.GraphReader;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.VertexRecord;
@@ -8,6 +7,7 @@ import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.protocol.cluster.Recovery;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.transaction.GraphReader;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

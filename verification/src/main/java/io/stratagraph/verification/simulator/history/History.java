@@ -1,7 +1,7 @@
 package io.stratagraph.verification.simulator.history;
 
-import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.transaction.GraphTransaction;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;

@@ -1,9 +1,5 @@
 package io.stratagraph.verification.simulator.history;
 
-import io.stratagraph.front.transaction.GraphReader;
-import io.stratagraph.front.transaction.GraphTransaction;
-import io.stratagraph.front.transaction.Isolation;
-import io.stratagraph.front.transaction.VertexSearch;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.graph.EdgeRecord;
@@ -16,6 +12,10 @@ import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.transaction.GraphReader;
+import io.stratagraph.transaction.GraphTransaction;
+import io.stratagraph.transaction.Isolation;
+import io.stratagraph.transaction.VertexSearch;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

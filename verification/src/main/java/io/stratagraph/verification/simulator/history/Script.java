@@ -1,17 +1,17 @@
 package io.stratagraph.verification.simulator.history;
 
-import io.stratagraph.front.execution.QueryDriver;
-import io.stratagraph.front.execution.ResultSink;
-import io.stratagraph.front.plan.build.Compilation;
-import io.stratagraph.front.plan.build.QueryCompiler;
-import io.stratagraph.front.query.Query;
-import io.stratagraph.front.transaction.GraphTransaction;
 import io.stratagraph.model.ElementId;
+import io.stratagraph.query.execution.QueryDriver;
+import io.stratagraph.query.execution.ResultSink;
+import io.stratagraph.query.language.Query;
+import io.stratagraph.query.plan.compiler.Compilation;
+import io.stratagraph.query.plan.compiler.QueryCompiler;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.work.MemoryPool;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.runtime.work.WorkClass;
+import io.stratagraph.transaction.GraphTransaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.stratagraph.verification.simulator.workload;
 
-import io.stratagraph.front.transaction.Isolation;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
@@ -10,6 +9,7 @@ import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.Schema;
+import io.stratagraph.transaction.Isolation;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,9 +1,9 @@
 package io.stratagraph.verification.simulator.workload;
 
-import io.stratagraph.front.transaction.Isolation;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.transaction.Isolation;
 import io.stratagraph.verification.simulator.history.RecordedTransaction;
 import java.util.List;
 import java.util.function.Supplier;

@@ -1,12 +1,12 @@
 package io.stratagraph.verification.simulator.workload;
 
-import io.stratagraph.front.transaction.GraphTransaction;
-import io.stratagraph.front.transaction.IdempotencyKey;
-import io.stratagraph.front.transaction.TransactionManager;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.transaction.GraphTransaction;
+import io.stratagraph.transaction.IdempotencyKey;
+import io.stratagraph.transaction.TransactionManager;
 import io.stratagraph.verification.simulator.cluster.FrontProcess;
 import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
 import io.stratagraph.verification.simulator.history.Attempt;

@@ -1,6 +1,5 @@
 package io.stratagraph.verification.simulator.workload;
 
-import io.stratagraph.front.transaction.Isolation;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
@@ -10,6 +9,7 @@ import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.transaction.Isolation;
 import io.stratagraph.verification.simulator.history.RecordedTransaction;
 import java.util.List;
 import java.util.Map;

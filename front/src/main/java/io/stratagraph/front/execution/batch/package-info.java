@@ -1,2 +1,0 @@
-/** The representation of traversers in the executor. */
-package io.stratagraph.front.execution.batch;

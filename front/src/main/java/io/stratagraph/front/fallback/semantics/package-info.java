@@ -1,2 +1,0 @@
-/** Corrects how TinkerPop's steps compare, convert, add and count values. */
-package io.stratagraph.front.fallback.semantics;

@@ -1,2 +1,0 @@
-/** Reuses the plan of a script for requests that differ only in their bindings. */
-package io.stratagraph.front.plan.cache;

@@ -1,5 +1,0 @@
-/**
- * The logical plan of a query: a tree of immutable {@link io.stratagraph.front.plan.PlanNode}s. {@code build} creates it
- * from bytecode, {@code rewrite} optimizes it, and {@code front.execution} runs it.
- */
-package io.stratagraph.front.plan;

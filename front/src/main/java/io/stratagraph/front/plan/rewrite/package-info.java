@@ -1,2 +1,0 @@
-/** Rewrites of logical plans. Each keeps the results, and their order wherever Gremlin defines it. */
-package io.stratagraph.front.plan.rewrite;

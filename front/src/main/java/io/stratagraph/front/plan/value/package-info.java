@@ -1,2 +1,0 @@
-/** The values that traversers hold, and the functions on them that need no read. */
-package io.stratagraph.front.plan.value;

@@ -1,8 +1,0 @@
-package io.stratagraph.front.query;
-
-/** A method of {@code g.tx()}. */
-public enum TransactionControl {
-    BEGIN,
-    COMMIT,
-    ROLLBACK
-}

@@ -1,0 +1,283 @@
+package io.stratagraph.query.execution;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.query.execution.batch.TraverserBatch;
+import io.stratagraph.query.plan.ElementTemplate;
+import io.stratagraph.query.plan.PlanNode.AddEdge;
+import io.stratagraph.query.plan.PlanNode.AddVertex;
+import io.stratagraph.query.plan.PlanNode.Drop;
+import io.stratagraph.query.plan.PlanNode.DropProperties;
+import io.stratagraph.query.plan.PlanNode.MergeEdge;
+import io.stratagraph.query.plan.PlanNode.MergeVertex;
+import io.stratagraph.query.plan.PlanNode.SetProperties;
+import io.stratagraph.query.plan.PlanNode.SetProperty;
+import io.stratagraph.query.plan.PlanNode.Write;
+import io.stratagraph.query.plan.value.EdgeValue;
+import io.stratagraph.query.plan.value.ElementValue;
+import io.stratagraph.query.plan.value.EvaluationException;
+import io.stratagraph.query.plan.value.Values;
+import io.stratagraph.query.plan.value.VertexValue;
+import io.stratagraph.transaction.ElementIds;
+import io.stratagraph.transaction.GraphReader;
+import io.stratagraph.transaction.read.Page;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.apache.tinkerpop.gremlin.structure.Edge;
+import org.apache.tinkerpop.gremlin.structure.Vertex;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one mutating step for one traverser. The plan supplies traversers one at a time. */
+final class WriteOperator implements Operator {
+    private final Scope scope;
+    private final GraphView graph;
+    private final GraphReader reader;
+    private final Write node;
+    private final TraverserBatch input;
+    private final Operands operands;
+    private @Nullable Operator output;
+
+    WriteOperator(Scope scope, Write node, TraverserBatch input) {
+        if (input.size() != 1 || input.getBulk(0) != 1) {
+            throw new IllegalStateException(
+                    "A write got rowCount=%d with a first bulk=%d".formatted(input.size(), input.getBulk(0)));
+        }
+        this.scope = scope;
+        this.graph = scope.context.graph;
+        this.reader = scope.context.transaction.getReader();
+        this.node = node;
+        this.input = input;
+        this.operands = Operands.start(scope, node.children(), input);
+    }
+
+    @Override
+    public @Nullable TraverserBatch poll(Demand demand) {
+        if (output == null) {
+            if (!operands.poll()) {
+                return null;
+            }
+            output = startWrite(operands.getRow(0));
+        }
+        return output.poll(demand);
+    }
+
+    private Operator startWrite(@Nullable Object[] values) {
+        return switch (node) {
+            case AddVertex add ->
+                moveTo(addVertex(add.template(), collectProperties(add.template(), add.computedKeys(), values)));
+            case AddEdge add ->
+                withEndpoints(
+                        values,
+                        (source, target) -> moveTo(addEdge(
+                                add.template(),
+                                collectProperties(add.template(), add.computedKeys(), values),
+                                source,
+                                target)));
+            case SetProperty write -> {
+                ElementValue element = Values.castValue(
+                        input.getValue(0),
+                        write.hasCardinality() ? VertexValue.class : ElementValue.class,
+                        "property()");
+                graph.setProperty(element, write.key(), requireValue(values[0], write.key()));
+                yield Operator.emitBatch(input);
+            }
+            case SetProperties write -> {
+                graph.setProperties(
+                        Values.castValue(input.getValue(0), ElementValue.class, "property()"), write.properties());
+                scope.context.recordWork(write.properties().size());
+                yield Operator.emitBatch(input);
+            }
+            case Drop _ -> dropElement(Values.castValue(input.getValue(0), ElementValue.class, "drop()"));
+            case DropProperties drop ->
+                dropProperties(Values.castValue(input.getValue(0), ElementValue.class, "properties()"), drop.keys());
+            case MergeVertex merge ->
+                mergeMatches(
+                        findVertices(merge.search()),
+                        merge.onMatch(),
+                        () -> addVertex(merge.onCreate(), merge.onCreate().properties()));
+            case MergeEdge merge ->
+                withEndpoints(
+                        values,
+                        (source, target) -> mergeMatches(
+                                findEdges(merge.search(), source, target),
+                                merge.onMatch(),
+                                () -> addEdge(merge.onCreate(), merge.onCreate().properties(), source, target)));
+        };
+    }
+
+    private Operator moveTo(ElementValue element) {
+        TraverserBatch rows = new TraverserBatch(1);
+        rows.addMove(input, 0, element);
+        return Operator.emitBatch(rows);
+    }
+
+    private static Map<String, Object> collectProperties(
+            ElementTemplate template, List<String> computedKeys, @Nullable Object[] values) {
+        if (computedKeys.isEmpty()) {
+            return template.properties();
+        }
+        Map<String, Object> properties = new LinkedHashMap<>(template.properties());
+        for (int index = 0; index < computedKeys.size(); index++) {
+            Object value = requireValue(values[index], computedKeys.get(index));
+            if (value != null) {
+                properties.put(computedKeys.get(index), value);
+            }
+        }
+        return properties;
+    }
+
+    private static @Nullable Object requireValue(@Nullable Object operand, String name) {
+        if (Values.isAbsent(operand)) {
+            throw new EvaluationException("The provided traverser does not map to a value for " + name);
+        }
+        return operand;
+    }
+
+    /** Continues with the last two operands. One that is an id instead of a vertex must name a vertex that exists. */
+    private Operator withEndpoints(@Nullable Object[] values, BiFunction<ElementId, ElementId, Operator> continuation) {
+        List<ElementId> ids = new ArrayList<>(2);
+        List<ElementId> unverifiedIds = new ArrayList<>(0);
+        while (ids.size() < 2) {
+            Object endpoint = values[values.length - 2 + ids.size()];
+            if (endpoint instanceof VertexValue vertex) {
+                graph.checkNotRemoved(vertex);
+                ids.add(vertex.getId());
+            } else {
+                ElementId id = ElementId.tryConvert(endpoint);
+                if (id == null) {
+                    throw createEndpointError();
+                }
+                ids.add(id);
+                unverifiedIds.add(id);
+            }
+        }
+        if (unverifiedIds.isEmpty()) {
+            return continuation.apply(ids.getFirst(), ids.getLast());
+        }
+        return scope.context.continueAfter(reader.testVertices(unverifiedIds, VertexQuery.EXISTENCE), existence -> {
+            if (existence.contains(false)) {
+                throw createEndpointError();
+            }
+            return continuation.apply(ids.getFirst(), ids.getLast());
+        });
+    }
+
+    /** The Gherkin suite specifies the messages. */
+    private EvaluationException createEndpointError() {
+        return new EvaluationException(
+                node instanceof MergeEdge
+                        ? "Vertex id could not be resolved from mergeE"
+                        : "Each endpoint of addE() must resolve to a Vertex or the ID of a Vertex present in the graph, and one does not map to a value of that kind");
+    }
+
+    private VertexValue addVertex(ElementTemplate template, Map<String, Object> values) {
+        ElementId id = template.id() == null ? ElementIds.generateVertexId(scope.context.random) : template.id();
+        Map<String, List<PropertyValue>> properties = new LinkedHashMap<>();
+        values.forEach((key, value) -> properties.put(key, List.of(PropertyValue.of(value))));
+        String label = Objects.requireNonNullElse(template.label(), Vertex.DEFAULT_LABEL);
+        graph.addVertex(new VertexRecord(id, label, properties), template.id() == null);
+        return new VertexValue(id);
+    }
+
+    private EdgeValue addEdge(
+            ElementTemplate template, Map<String, Object> properties, ElementId source, ElementId target) {
+        String label = Objects.requireNonNullElse(template.label(), Edge.DEFAULT_LABEL);
+        EdgeKey key = template.id() == null
+                ? ElementIds.generateEdgeKey(scope.context.random, source, label, target)
+                : new EdgeKey(source, label, target, template.id(), true);
+        EdgeRecord edge = new EdgeRecord(key, properties);
+        graph.addEdge(edge);
+        return new EdgeValue(edge, Direction.IN);
+    }
+
+    private Operator dropElement(ElementValue element) {
+        if (element instanceof EdgeValue edge) {
+            graph.removeEdge(edge);
+            return _ -> END;
+        }
+        return scope.context.emitAfter(
+                graph.loadVertices(List.of((VertexValue) element), List.of(), false), records -> {
+                    graph.removeVertex(records.getFirst());
+                    return END;
+                });
+    }
+
+    private Operator dropProperties(ElementValue element, List<String> keys) {
+        CompletableFuture<Set<String>> presentKeys = element instanceof EdgeValue edge
+                ? CompletableFuture.completedFuture(
+                        graph.getEdge(edge).properties().keySet())
+                : graph.loadVertices(List.of((VertexValue) element), keys.isEmpty() ? null : keys, true)
+                        .thenApply(records -> records.getFirst().properties().keySet());
+        return scope.context.emitAfter(presentKeys, present -> {
+            for (String key : List.copyOf(present)) {
+                if (keys.isEmpty() || keys.contains(key)) {
+                    graph.setProperty(element, key, null);
+                }
+            }
+            return END;
+        });
+    }
+
+    /** Emits the {@code matches}, each after it has been updated, or else the result of {@code creation}. */
+    private Operator mergeMatches(
+            CompletableFuture<Page<Object>> matches, Map<String, Object> changes, Supplier<ElementValue> creation) {
+        Operator elements = new UnbatchOperator(
+                scope, List.of(), new PageOperator(scope, input, matches.thenApply(List::of), _ -> {}));
+        return new Operator() {
+            private boolean hasMatched;
+
+            @Override
+            public @Nullable TraverserBatch poll(Demand demand) {
+                TraverserBatch match = elements.poll(demand);
+                if (match != null && !match.isEmpty()) {
+                    hasMatched = true;
+                    graph.setProperties((ElementValue) Objects.requireNonNull(match.getValue(0)), changes);
+                } else if (match != null && !hasMatched) {
+                    Operator created = moveTo(creation.get());
+                    output = created;
+                    return created.poll(demand);
+                }
+                return match;
+            }
+        };
+    }
+
+    private CompletableFuture<Page<Object>> findVertices(ElementTemplate search) {
+        VertexQuery query = new VertexQuery(search.getLabels(), search.createFilters(), true, List.of());
+        CompletableFuture<Page<VertexRecord>> records = search.id() == null
+                ? reader.findVertices(query, 1)
+                : reader.readVertices(List.of(search.id()), query)
+                        .thenApply(found -> Page.ofLast(
+                                found.stream().filter(Objects::nonNull).toList()));
+        return records.thenApply(page -> page.mapPages(vertices -> vertices.stream()
+                .<Object>map(vertex -> new VertexValue(vertex.id()))
+                .toList()));
+    }
+
+    /** Reads only the edges of one pair of vertices. */
+    private CompletableFuture<Page<Object>> findEdges(ElementTemplate search, ElementId source, ElementId target) {
+        AdjacencyQuery query = new AdjacencyQuery(
+                Direction.OUT,
+                search.getLabels(),
+                target,
+                search.createFilters(),
+                null,
+                AdjacencyQuery.NO_LIMIT,
+                AdjacencyQuery.Output.EDGES,
+                null);
+        return graph.getAdjacency().readUncached(List.of(source), query).thenApply(List::getFirst);
+    }
+}

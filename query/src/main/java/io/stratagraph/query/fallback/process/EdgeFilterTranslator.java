@@ -1,0 +1,145 @@
+package io.stratagraph.query.fallback.process;
+
+import static io.stratagraph.query.fallback.process.AdjacencyPlanner.OPAQUE_FILTER;
+
+import io.stratagraph.query.plan.EdgeFilters;
+import io.stratagraph.query.plan.ElementFilter;
+import io.stratagraph.query.plan.PlanNode;
+import io.stratagraph.query.plan.value.PropertyView;
+import io.stratagraph.query.plan.value.Reduction;
+import io.stratagraph.transaction.EdgeTest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.apache.tinkerpop.gremlin.process.traversal.NotP;
+import org.apache.tinkerpop.gremlin.process.traversal.P;
+import org.apache.tinkerpop.gremlin.process.traversal.Step;
+import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
+import org.apache.tinkerpop.gremlin.process.traversal.lambda.ValueTraversal;
+import org.apache.tinkerpop.gremlin.process.traversal.step.TraversalParent;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.AndStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.DedupGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.FilterStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.HasStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.IsStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.NotStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.OrStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.RangeGlobalStepContract;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.TailGlobalStepContract;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.TraversalFilterStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.CountGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.IdStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.MaxGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.MeanGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.MinGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.NoOpBarrierStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.OrderGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.PropertiesStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.SumGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.IdentityStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.EmptyStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.HasContainer;
+import org.apache.tinkerpop.gremlin.process.traversal.util.ConnectiveP;
+import org.apache.tinkerpop.gremlin.structure.Graph;
+
+/** Describes the steps after a read of edges as the plan nodes that {@link EdgeFilters} evaluates. */
+final class EdgeFilterTranslator {
+    /** Stands for a step that {@link EdgeFilters} does not evaluate. */
+    private static final PlanNode OPAQUE_STEP = new PlanNode.Discard();
+
+    private static final Set<String> REGEX_PREDICATES = Set.of("regex", "notRegex");
+
+    private EdgeFilterTranslator() {}
+
+    static EdgeTest translateLaterSteps(Step<?, ?> read) {
+        EdgeFilters filters = EdgeFilters.of(translateSteps(read.getNextStep()));
+        return filters.isEmpty() ? EdgeTest.NONE : filters;
+    }
+
+    private static List<PlanNode> translateSteps(Step<?, ?> first) {
+        List<PlanNode> nodes = new ArrayList<>();
+        for (Step<?, ?> step = first; !(step instanceof EmptyStep); step = step.getNextStep()) {
+            PlanNode endpoint = AdjacencyPlanner.findEndpoint(step);
+            if (endpoint != null) {
+                nodes.add(endpoint);
+            } else if (StepEffects.hasEffects(step)) {
+                nodes.add(OPAQUE_STEP);
+            } else {
+                addStep(step, nodes);
+            }
+        }
+        return nodes;
+    }
+
+    @SuppressWarnings("unchecked")
+    private static void addStep(Step<?, ?> step, List<PlanNode> nodes) {
+        switch (step) {
+            case HasStep<?> has ->
+                has.getHasContainers().forEach(container -> nodes.add(translateContainer(container)));
+            case IsStep<?> test
+            when !hasRegex(test.getPredicate()) -> nodes.add(new PlanNode.Test("is", (P<Object>) test.getPredicate()));
+            case NotStep<?> _, OrStep<?> _ ->
+                nodes.add(new PlanNode.Exists(translateChildren(step), step instanceof NotStep));
+            case TraversalFilterStep<?> _, AndStep<?> _ ->
+                translateChildren(step).forEach(child -> nodes.add(new PlanNode.Exists(List.of(child), false)));
+            case PropertiesStep<?> read
+            when read.getReturnType().forValues()
+                    && read.getPropertyKeys().length == 1
+                    && read.getPropertyKeys()[0] != null ->
+                nodes.add(new PlanNode.ReadProperties(PropertyView.VALUES, List.of(read.getPropertyKeys())));
+            case IdStep<?> _ -> nodes.add(new PlanNode.Identify());
+            case IdentityStep<?> _, NoOpBarrierStep<?> _ -> {}
+            // Only the kind and the children of these nodes matter.
+            case OrderGlobalStep<?, ?> _, DedupGlobalStep<?> _ ->
+                nodes.add(new PlanNode.Dedup(translateChildren(step), false));
+            case RangeGlobalStepContract<?> _, TailGlobalStepContract<?> _ ->
+                nodes.add(new PlanNode.Range(0, PlanNode.UNBOUNDED));
+            case CountGlobalStep<?> _,
+                    SumGlobalStep<?> _,
+                    MeanGlobalStep<?, ?> _,
+                    MinGlobalStep<?> _,
+                    MaxGlobalStep<?> _ -> nodes.add(new PlanNode.Reduce(Reduction.COUNT));
+            case FilterStep<?> _ -> nodes.add(OPAQUE_FILTER);
+            default -> nodes.add(OPAQUE_STEP);
+        }
+    }
+
+    private static List<List<PlanNode>> translateChildren(Step<?, ?> parent) {
+        return ((TraversalParent) parent)
+                .getLocalChildren().stream()
+                        .map(EdgeFilterTranslator::translateChild)
+                        .toList();
+    }
+
+    private static List<PlanNode> translateChild(Traversal.Admin<?, ?> child) {
+        if (child instanceof ValueTraversal<?, ?> value && value.getPropertyKey() != null) {
+            return List.of(new PlanNode.ReadProperties(PropertyView.VALUES, List.of(value.getPropertyKey())));
+        }
+        return child.getSteps().isEmpty() ? List.of(OPAQUE_STEP) : translateSteps(child.getStartStep());
+    }
+
+    @SuppressWarnings("unchecked")
+    private static PlanNode translateContainer(HasContainer container) {
+        Conditions conditions = Conditions.translate(List.of(container));
+        if (conditions.exact()) {
+            return new PlanNode.Has(ElementFilter.ofPushdown(conditions.labels(), conditions.filters())
+                    .withIds(conditions.ids() == null ? null : Set.copyOf(conditions.getDistinctIds())));
+        }
+        String key = container.getKey();
+        if (key == null || Graph.Hidden.isHidden(key) || hasRegex(container.getPredicate())) {
+            return OPAQUE_FILTER;
+        }
+        ElementFilter.KeyTest test = new ElementFilter.KeyTest(key, (P<Object>) container.getPredicate());
+        return new PlanNode.Has(new ElementFilter(List.of(), List.of(), null, List.of(), List.of(test)));
+    }
+
+    /** A match can take too long for the event loop, on which the filters are evaluated. */
+    private static boolean hasRegex(P<?> predicate) {
+        return switch (predicate) {
+            case ConnectiveP<?> connective ->
+                connective.getPredicates().stream().anyMatch(EdgeFilterTranslator::hasRegex);
+            case NotP<?> negation -> hasRegex(negation.negate());
+            default -> REGEX_PREDICATES.contains(predicate.getPredicateName());
+        };
+    }
+}

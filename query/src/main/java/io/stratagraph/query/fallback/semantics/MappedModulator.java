@@ -1,0 +1,41 @@
+package io.stratagraph.query.fallback.semantics;
+
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
+import org.apache.tinkerpop.gremlin.process.traversal.lambda.AbstractLambdaTraversal;
+import org.apache.tinkerpop.gremlin.process.traversal.lambda.IdentityTraversal;
+import org.apache.tinkerpop.gremlin.process.traversal.step.ByModulating;
+import org.apache.tinkerpop.gremlin.process.traversal.step.TraversalParent;
+import org.jspecify.annotations.Nullable;
+
+/** A {@code by()} modulator that applies a function to the result of another one. */
+final class MappedModulator extends AbstractLambdaTraversal<Object, Object> {
+    private final UnaryOperator<Object> function;
+
+    @SuppressWarnings("unchecked")
+    MappedModulator(Traversal.Admin<?, ?> modulator, UnaryOperator<Object> function) {
+        this.bypassTraversal = (Traversal.Admin<Object, Object>) modulator;
+        this.function = function;
+    }
+
+    /** Applies {@code function} to the non-null results of the modulators of {@code step}, or to its inputs if it has none. */
+    static <T extends TraversalParent & ByModulating> void wrapModulators(T step, UnaryOperator<Object> function) {
+        List<Traversal.Admin<Object, Object>> modulators = List.copyOf(step.getLocalChildren());
+        if (modulators.isEmpty()) {
+            step.modulateBy(new MappedModulator(new IdentityTraversal<>(), function));
+        }
+        modulators.forEach(modulator -> step.replaceLocalChild(modulator, new MappedModulator(modulator, function)));
+    }
+
+    @Override
+    public @Nullable Object next() {
+        Object result = super.next();
+        return result == null ? null : function.apply(result);
+    }
+
+    @Override
+    public String toString() {
+        return bypassTraversal.toString();
+    }
+}

@@ -1,0 +1,146 @@
+package io.stratagraph.query.language;
+
+import io.stratagraph.model.query.PropertyOrder;
+import io.stratagraph.model.value.GremlinValues;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import org.apache.tinkerpop.gremlin.process.traversal.Order;
+import org.apache.tinkerpop.gremlin.process.traversal.Scope;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends a {@link TieBreaker} to each {@code order()} whose input comes from the graph in no defined sequence. A sort of
+ * a sequence, such as the result of another sort, stays stable instead; no such sort is pushed down.
+ */
+final class TieBreakerInserter {
+    /** The steps that emit all results of their child traversals. */
+    private static final Set<String> FLATTENING_STEPS =
+            Set.of("local", "flatMap", "union", "coalesce", "choose", "option", "optional", "repeat", "match");
+
+    /** Release 0.2.0 took every step for one of the {@link #FLATTENING_STEPS}, and ignored {@code limit()}. */
+    private final boolean usesPreviousRules;
+
+    private boolean hasSorted;
+
+    private TieBreakerInserter(boolean usesPreviousRules) {
+        this.usesPreviousRules = usesPreviousRules;
+    }
+
+    static void insertInto(Bytecode root) {
+        new TieBreakerInserter(false).visitSteps(root.getStepInstructions(), false, true);
+    }
+
+    /** Returns a copy of {@code root} that has its tie breakers where release 0.2.0 inserts them. */
+    static Bytecode copyWithPreviousRules(Bytecode root) {
+        Bytecode copy = copyWithoutTieBreakers(root);
+        new TieBreakerInserter(true).visitSteps(copy.getStepInstructions(), false, true);
+        return copy;
+    }
+
+    /** The copy shares the steps that have no child traversal. */
+    private static Bytecode copyWithoutTieBreakers(Bytecode traversal) {
+        Bytecode copy = new Bytecode();
+        copy.getSourceInstructions().addAll(traversal.getSourceInstructions());
+        for (Bytecode.Instruction step : traversal.getStepInstructions()) {
+            List<Object> arguments = Arrays.asList(step.getArguments());
+            if (arguments.stream().anyMatch(Bytecode.class::isInstance)) {
+                copy.addStep(step.getOperator(), new Object[arguments.size()]);
+                Arrays.setAll(
+                        copy.getStepInstructions().getLast().getArguments(),
+                        index -> arguments.get(index) instanceof Bytecode child
+                                ? copyWithoutTieBreakers(child)
+                                : arguments.get(index));
+            } else if (arguments.stream().noneMatch(TieBreaker.class::isInstance)) {
+                copy.getStepInstructions().add(step);
+            }
+        }
+        return copy;
+    }
+
+    /** Returns whether the output of {@code steps} is a sequence. */
+    private boolean visitSteps(List<Bytecode.Instruction> steps, boolean isInputSequence, boolean isRoot) {
+        boolean isSequence = isInputSequence;
+        for (int index = 0; index < steps.size(); index++) {
+            Object[] arguments = steps.get(index).getArguments();
+            switch (steps.get(index).getOperator()) {
+                case "V", "E" -> isSequence = arguments.length > 0;
+                case "outE", "inE", "bothE", "toE" -> isSequence = false;
+                case "out", "in", "both" -> isSequence &= hasSorted;
+                case "inject", "unfold" -> isSequence = true;
+                // One result per input has the order of the inputs.
+                case "limit" ->
+                    isSequence &= usesPreviousRules
+                            || isRoot
+                            || isInputSequence
+                            || !(arguments.length == 1 && GremlinValues.areEqual(arguments[0], 1));
+                case "order" -> {
+                    if (!isSequence && (arguments.length == 0 || arguments[0] == Scope.global)) {
+                        appendTieBreaker(steps, index + 1);
+                    }
+                    isSequence = true;
+                    hasSorted = true;
+                }
+                default -> isSequence = visitChildren(steps.get(index), isSequence);
+            }
+        }
+        return isSequence;
+    }
+
+    private boolean visitChildren(Bytecode.Instruction step, boolean isInputSequence) {
+        boolean isSequence = isInputSequence;
+        for (int index = 0; index < step.getArguments().length; index++) {
+            if (step.getArguments()[index] instanceof Bytecode child) {
+                boolean hadSorted = hasSorted;
+                boolean isChildSequence = visitSteps(child.getStepInstructions(), isInputSequence, false);
+                if (usesPreviousRules
+                        || (FLATTENING_STEPS.contains(step.getOperator())
+                                && !(index == 0 && step.getOperator().equals("choose")))) {
+                    isSequence |= isChildSequence;
+                } else {
+                    hasSorted = hadSorted;
+                }
+            }
+        }
+        return isSequence;
+    }
+
+    private static void appendTieBreaker(List<Bytecode.Instruction> steps, int firstModulatorIndex) {
+        int endIndex = firstModulatorIndex;
+        for (; endIndex < steps.size() && isModulator(steps.get(endIndex)); endIndex++) {
+            if (Arrays.asList(steps.get(endIndex).getArguments()).contains(Order.shuffle)) {
+                return;
+            }
+        }
+        List<Bytecode.Instruction> modulators = new ArrayList<>(steps.subList(firstModulatorIndex, endIndex));
+        modulators.removeIf(step -> step.getOperator().equals("as"));
+        if (modulators.isEmpty()) {
+            return;
+        }
+        while (steps.get(endIndex - 1).getOperator().equals("as")) {
+            endIndex--;
+        }
+        List<Object> arguments = Arrays.asList(modulators.getFirst().getArguments());
+        String key = modulators.size() == 1 && !arguments.isEmpty() ? findKey(arguments.getFirst()) : "";
+        Bytecode modulator = new Bytecode();
+        modulator.addStep("by", new TieBreaker(new PropertyOrder(key, arguments.contains(Order.desc))));
+        steps.addAll(endIndex, modulator.getStepInstructions());
+    }
+
+    private static boolean isModulator(Bytecode.Instruction step) {
+        return step.getOperator().equals("by") || step.getOperator().equals("as");
+    }
+
+    /** Returns the key in {@code by(key)} or {@code by(values(key))}, or else an empty string. */
+    private static String findKey(@Nullable Object modulator) {
+        if (modulator instanceof Bytecode child && child.getStepInstructions().size() == 1) {
+            Bytecode.Instruction step = child.getStepInstructions().getFirst();
+            return step.getOperator().equals("values") && step.getArguments().length == 1
+                    ? findKey(step.getArguments()[0])
+                    : "";
+        }
+        return modulator instanceof String key ? key : "";
+    }
+}

@@ -1,0 +1,25 @@
+package io.stratagraph.query.plan;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.query.language.PropertyFilters;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The literal id, label and properties of an element that a step adds or searches for. */
+public record ElementTemplate(
+        @Nullable ElementId id, @Nullable String label, Map<String, Object> properties) {
+    public List<String> getLabels() {
+        return label == null ? List.of() : List.of(label);
+    }
+
+    public List<PropertyFilter> createFilters() {
+        List<PropertyFilter> filters = new ArrayList<>(properties.size());
+        properties.forEach(
+                (key, value) -> filters.add(Objects.requireNonNull(PropertyFilters.tryTranslate(key, value))));
+        return filters;
+    }
+}

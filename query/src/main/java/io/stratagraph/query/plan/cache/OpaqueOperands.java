@@ -1,0 +1,69 @@
+package io.stratagraph.query.plan.cache;
+
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.value.GremlinValues;
+import io.stratagraph.query.language.PropertyFilters;
+import io.stratagraph.query.language.Query;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode.Instruction;
+import org.apache.tinkerpop.gremlin.structure.T;
+
+/**
+ * Finds the arguments on whose values, unlike their types, no decision of the compiler depends: the ids of {@code V()}, the
+ * operands of a {@code has()} that storage evaluates, and the id of a query's only {@code hasId()}. A rewrite that starts
+ * to compare such values must remove them here.
+ */
+final class OpaqueOperands {
+    private final List<Object> operands = new ArrayList<>();
+    private final List<Instruction> idFilters = new ArrayList<>();
+
+    private OpaqueOperands() {}
+
+    /** Returns one item per occurrence. */
+    static List<Object> listOperands(Query query) {
+        OpaqueOperands finder = new OpaqueOperands();
+        query.getStatements().forEach(statement -> finder.visitTraversal(statement.bytecode(), false));
+        // The compiler intersects and unites sets of ids.
+        if (finder.idFilters.size() == 1 && finder.idFilters.getFirst().getArguments().length == 1) {
+            finder.addIds(finder.idFilters.getFirst().getArguments());
+        }
+        return finder.operands;
+    }
+
+    /** The compiler merges the {@code has()} steps that are alternatives of an {@code or()}. */
+    private void visitTraversal(Bytecode traversal, boolean isAlternative) {
+        List<Instruction> steps = traversal.getStepInstructions();
+        boolean mayMergeFilters = isAlternative
+                || steps.stream().anyMatch(step -> step.getOperator().equals("or") && step.getArguments().length == 0);
+        for (Instruction step : steps) {
+            String name = step.getOperator();
+            Object[] arguments = step.getArguments();
+            boolean isComparison = name.equals("has") && arguments.length >= 2;
+            if (name.equals("V")) {
+                addIds(arguments);
+            } else if (name.equals("hasId") || (isComparison && arguments[0] == T.id)) {
+                idFilters.add(step);
+            } else if (isComparison && !mayMergeFilters && arguments[arguments.length - 2] instanceof String key) {
+                PropertyFilter filter = PropertyFilters.tryTranslate(key, arguments[arguments.length - 1]);
+                if (filter != null) {
+                    filter.predicates().forEach(predicate -> operands.add(predicate.operand()));
+                }
+            }
+            for (Object argument : arguments) {
+                if (argument instanceof Bytecode child) {
+                    visitTraversal(child, name.equals("or"));
+                }
+            }
+        }
+    }
+
+    private void addIds(Object[] arguments) {
+        for (Object argument : arguments) {
+            if (argument instanceof String || GremlinValues.isIntegral(argument)) {
+                operands.add(argument);
+            }
+        }
+    }
+}

@@ -1,0 +1,188 @@
+package io.stratagraph.query.plan.compiler;
+
+import static io.stratagraph.query.plan.compiler.UnsupportedStepException.requireSupport;
+import static io.stratagraph.query.plan.compiler.UnsupportedStepException.requireType;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.AdjacencyQuery.Output;
+import io.stratagraph.model.value.GremlinValues;
+import io.stratagraph.query.plan.ElementFilter;
+import io.stratagraph.query.plan.KeyDemand;
+import io.stratagraph.query.plan.PathMode;
+import io.stratagraph.query.plan.PlanNode;
+import io.stratagraph.query.plan.PlanNode.Apply;
+import io.stratagraph.query.plan.PlanNode.Compute;
+import io.stratagraph.query.plan.PlanNode.Endpoint;
+import io.stratagraph.query.plan.PlanNode.Exists;
+import io.stratagraph.query.plan.PlanNode.Expand;
+import io.stratagraph.query.plan.PlanNode.Has;
+import io.stratagraph.query.plan.PlanNode.Lookup;
+import io.stratagraph.query.plan.PlanNode.Reduce;
+import io.stratagraph.query.plan.PlanNode.ShortestPath;
+import io.stratagraph.query.plan.PlanNode.Test;
+import io.stratagraph.query.plan.QueryPlan;
+import io.stratagraph.query.plan.rewrite.PushdownRules;
+import io.stratagraph.query.plan.value.Reduction;
+import io.stratagraph.query.plan.value.Values;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode.Instruction;
+import org.apache.tinkerpop.gremlin.structure.Vertex;
+
+/** Checks the parameters of {@code call('shortestPath', parameters)}, and translates it. */
+public final class ShortestPathCall {
+    public static final String NAME = "shortestPath";
+
+    public static final Map<String, String> PARAMETER_DESCRIPTIONS = Map.of(
+            "from", "the first vertex or its id",
+            "to", "the last vertex or its id",
+            "labels", "an edge label or a list of edge labels",
+            "direction", "OUT, IN or BOTH",
+            "maxDepth", "a non-negative integer: the most edges in the path",
+            "maxDegree", "a non-negative integer: the most edges with these labels at an inner vertex of the path",
+            "includeEdges", "a boolean: whether the path has its edges between its vertices");
+
+    private final Map<?, ?> parameters;
+
+    public ShortestPathCall(Map<?, ?> parameters) {
+        this.parameters = parameters;
+        for (Object name : parameters.keySet()) {
+            if (name == null || !PARAMETER_DESCRIPTIONS.containsKey(name)) {
+                throw StratagraphException.invalidRequest("shortestPath has no parameter=%s; it takes %s"
+                        .formatted(name, new TreeSet<>(PARAMETER_DESCRIPTIONS.keySet())));
+            }
+        }
+    }
+
+    /** Returns the plan of a query that consists of the call. */
+    public static QueryPlan planCall(Map<?, ?> parameters) {
+        List<PlanNode> nodes = new ShortestPathCall(parameters).buildNodes();
+        return new QueryPlan(List.of(nodes), false, PathMode.NONE, null, List.of(), QueryPlan.Report.RESULTS);
+    }
+
+    /** Translates {@code call}, and consumes its {@code with} modulators from {@code steps}. */
+    static PlanNode translateStep(Instruction call, StepCursor steps) {
+        Object[] arguments = call.getArguments();
+        requireSupport(arguments.length > 0 && NAME.equals(arguments[0]), "the executor lacks this service");
+        Map<Object, Object> parameters = new HashMap<>();
+        if (arguments.length > 1) {
+            Arguments.requireCount(arguments, 2);
+            parameters.putAll((Map<?, ?>) requireType(arguments[1], Map.class));
+        }
+        for (Instruction option = steps.nextIf("with"); option != null; option = steps.nextIf("with")) {
+            Arguments.requireCount(option.getArguments(), 2);
+            requireSupport(!(option.getArguments()[1] instanceof Bytecode), "a parameter is a traversal");
+            parameters.put(option.getArguments()[0], option.getArguments()[1]);
+        }
+        return new Apply(List.of(new ShortestPathCall(parameters).buildNodes()), false);
+    }
+
+    private List<PlanNode> buildNodes() {
+        ElementId source = parseVertexId("from");
+        ElementId target = parseVertexId("to");
+        List<Direction> directions = parseDirections();
+        Set<Object> endIds = Set.copyOf(List.of(source.toValue(), target.toValue()));
+        PlanNode search = new ShortestPath(
+                buildHop(directions, endIds),
+                buildHop(directions.stream().map(Direction::getOpposite).toList(), endIds),
+                target,
+                false,
+                parseLimit("maxDepth"),
+                true);
+        Lookup lookup = new Lookup(List.of(source));
+        return source.equals(target)
+                ? List.of(
+                        lookup,
+                        new Has(ElementFilter.ALL, KeyDemand.NONE, true),
+                        new Compute("path", vertex -> Values.createPath(Values.getItems(vertex)), true))
+                : List.of(lookup, search);
+    }
+
+    private List<PlanNode> buildHop(List<Direction> directions, Set<Object> endIds) {
+        List<String> labels = parseLabels();
+        boolean includesEdges = parseFlag("includeEdges");
+        List<PlanNode> hop = new ArrayList<>();
+        hop.add(PushdownRules.createExpansion(directions, labels, includesEdges ? Output.EDGES : Output.NEIGHBORS));
+        if (includesEdges) {
+            hop.add(new Endpoint(null));
+        }
+        long maxDegree = parseLimit("maxDegree");
+        if (maxDegree < AdjacencyQuery.NO_LIMIT) {
+            List<PlanNode> endTest = List.of(new Has(ElementFilter.ALL.withIds(endIds)));
+            hop.add(new Exists(List.of(endTest, buildDegreeTest(labels, (int) maxDegree)), false));
+        }
+        return hop;
+    }
+
+    private static List<PlanNode> buildDegreeTest(List<String> labels, int maxDegree) {
+        List<AdjacencyQuery> counts = List.of(
+                AdjacencyQuery.of(Direction.OUT, labels, maxDegree + 1, Output.COUNT),
+                AdjacencyQuery.of(Direction.IN, labels, maxDegree + 1, Output.COUNT));
+        return List.of(
+                new Expand(counts, false, null),
+                new Reduce(Reduction.COUNT),
+                new Test("maxDegree", count -> count instanceof Long degree && degree <= maxDegree));
+    }
+
+    public ElementId parseVertexId(String name) {
+        Object value = parameters.get(name);
+        ElementId id = ElementId.tryConvert(value instanceof Vertex vertex ? vertex.id() : value);
+        if (id == null) {
+            throw createParameterError(name);
+        }
+        return id;
+    }
+
+    public List<Direction> parseDirections() {
+        Object value = parameters.get("direction");
+        return switch (value == null ? "BOTH" : value.toString().toUpperCase(Locale.ROOT)) {
+            case "OUT" -> List.of(Direction.OUT);
+            case "IN" -> List.of(Direction.IN);
+            case "BOTH" -> List.of(Direction.OUT, Direction.IN);
+            default -> throw createParameterError("direction");
+        };
+    }
+
+    public List<String> parseLabels() {
+        Object value = parameters.get("labels");
+        Set<String> labels = new LinkedHashSet<>();
+        for (Object item : value == null ? List.of() : Values.getItems(value)) {
+            if (!(item instanceof String label) || label.isEmpty()) {
+                throw createParameterError("labels");
+            }
+            labels.add(label);
+        }
+        return List.copyOf(labels);
+    }
+
+    public long parseLimit(String name) {
+        return switch (parameters.get(name)) {
+            case null -> PlanNode.UNBOUNDED;
+            case Number limit when GremlinValues.isIntegral(limit) && limit.longValue() >= 0 -> limit.longValue();
+            default -> throw createParameterError(name);
+        };
+    }
+
+    public boolean parseFlag(String name) {
+        return switch (parameters.get(name)) {
+            case null -> false;
+            case Boolean flag -> flag;
+            default -> throw createParameterError(name);
+        };
+    }
+
+    private static StratagraphException createParameterError(String name) {
+        return StratagraphException.invalidRequest(
+                "parameter=%s of shortestPath must be %s".formatted(name, PARAMETER_DESCRIPTIONS.get(name)));
+    }
+}

@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.stratagraph</groupId>
+    <artifactId>stratagraph-parent</artifactId>
+    <version>0.3.0</version>
+  </parent>
+  <artifactId>stratagraph-transaction</artifactId>
+  <description>Snapshot reads, searches and transactions of the front tier.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.stratagraph</groupId>
+      <artifactId>stratagraph-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.stratagraph</groupId>
+      <artifactId>stratagraph-simulation</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

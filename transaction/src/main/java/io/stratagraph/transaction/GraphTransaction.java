@@ -1,0 +1,243 @@
+package io.stratagraph.transaction;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.schema.ExpiryRule;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.Schema;
+import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.transaction.read.ReadCounters;
+import io.stratagraph.transaction.read.Snapshot;
+import io.stratagraph.transaction.search.IndexClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt of a transaction: a snapshot, buffered writes and read conditions. It holds nothing on any other node
+ * until it commits, so a rollback is to stop using it.
+ *
+ * <p>Writes are synchronous and perform no I/O. The commit checks them against the snapshot: that vertices exist, that
+ * ids and unique values are free, and that values fit their indexes. After a write has thrown, the transaction must not
+ * be committed.
+ */
+public final class GraphTransaction {
+    /** What a transaction may do. */
+    public enum Mode {
+        READ_ONLY,
+        WRITE,
+        /** A write transaction that spans requests, as with {@code g.tx()}. */
+        INTERACTIVE
+    }
+
+    final Snapshot snapshot;
+    final Mode mode;
+    final VertexFinder finder;
+    boolean keepsDuplicates;
+    boolean requiresFreeClaims;
+    private final @Nullable WriteState state;
+    private final GraphReader reader;
+    private final GraphReader prefetchReader;
+    private final List<Runnable> abortListeners = new ArrayList<>(0);
+
+    GraphTransaction(IndexClient indexClient, Snapshot snapshot, Mode mode) {
+        this.snapshot = snapshot;
+        this.mode = mode;
+        this.state = mode == Mode.READ_ONLY ? null : WriteState.create(snapshot);
+        this.finder = new VertexFinder(indexClient, snapshot, state, mode == Mode.INTERACTIVE);
+        this.reader = new GraphReader(snapshot, finder, state, true);
+        this.prefetchReader = state == null ? reader : new GraphReader(snapshot, finder, state, false);
+        startRequest();
+    }
+
+    /** Returns the reader that makes the transaction serializable over what each query tests and returns. */
+    public GraphReader getReader() {
+        return reader;
+    }
+
+    /** Returns a reader that registers nothing, for a caller that reads ahead and uses {@link #registerRead}. */
+    public GraphReader getPrefetchReader() {
+        return prefetchReader;
+    }
+
+    /** Makes the commit fail if {@code condition} has changed since the snapshot, as far as the {@link Isolation} requires. Ignored when read-only. */
+    public void registerRead(ReadCondition condition) {
+        if (state != null) {
+            state.reads().addQueryRead(condition);
+        }
+    }
+
+    /**
+     * Like {@link #registerRead}, for the result of {@code query} at {@code vertex}.
+     *
+     * @param laterFilters the caller discards the edges that fail it
+     * @param isEmpty false if the result is known to have an edge
+     * @param edges those of the result that the caller has
+     */
+    public void registerListRead(
+            ElementId vertex, AdjacencyQuery query, EdgeTest laterFilters, boolean isEmpty, List<EdgeRecord> edges) {
+        if (state != null) {
+            state.reads().addListRead(vertex, query, laterFilters, null, isEmpty, edges);
+        }
+    }
+
+    /** Sets the isolation of the reads that follow. Ignored when read-only. */
+    public void setIsolation(Isolation isolation) {
+        if (state != null) {
+            state.reads().setIsolation(isolation);
+        }
+    }
+
+    /** Until the isolation is set again, validates every read of edges that would have found an edge which the transaction adds. */
+    public void markEdgeUpsert() {
+        if (state != null) {
+            state.reads().markEdgeUpsert();
+        }
+    }
+
+    /** Adds {@code vertex}, whose id comes from {@link ElementIds} if {@code isIdGenerated}. */
+    public void addVertex(VertexRecord vertex, boolean isIdGenerated) {
+        getWriteState().writes().addVertex(vertex, isIdGenerated);
+        getWriteState().reads().guardCreation(vertex);
+    }
+
+    /**
+     * Replaces all values of {@code key}; an empty list removes the property. The write is blind, so a caller that
+     * derives {@code values} from the old ones must have registered that read.
+     */
+    public void setProperty(ElementId vertex, String key, List<PropertyValue> values) {
+        getWriteState().writes().setProperty(vertex, key, values);
+    }
+
+    /** Removes the vertex with its properties, claims and edges. The edges count toward the write limit. */
+    public void dropVertex(ElementId vertex) {
+        getWriteState().writes().dropVertex(vertex);
+    }
+
+    /** Adds a {@link Mutation.MarkVertex} of {@code vertex}, which exists in the snapshot. */
+    public void markVertex(ElementId vertex, boolean isRenewal) {
+        getWriteState().reads().addCondition(new ReadCondition.VertexExistence(vertex));
+        getWriteState().writes().addExplicitMutation(new Mutation.MarkVertex(vertex, isRenewal));
+    }
+
+    /** Adds {@code edge}, whose key has a supplied id or comes from {@link ElementIds}. */
+    public void addEdge(EdgeRecord edge) {
+        getWriteState().writes().addEdge(edge);
+    }
+
+    /** Replaces all properties of {@code edge}, which this transaction read or added. */
+    public void updateEdge(EdgeRecord edge, Map<String, Object> properties) {
+        getWriteState().writes().replaceEdge(edge, properties);
+    }
+
+    /** Removes {@code edge}, which this transaction read or added. A second removal has no effect. */
+    public void removeEdge(EdgeRecord edge) {
+        getWriteState().writes().replaceEdge(edge, null);
+    }
+
+    /**
+     * Makes the commit give a unique value that is taken a further owner, and list it in the {@link DuplicateRegistry}, in
+     * place of failing. Only for restoring data that a cluster has already held.
+     */
+    public void keepDuplicates() {
+        keepsDuplicates = true;
+    }
+
+    /** Limits {@link #keepDuplicates} to the checks beside the claims: a claim that has an owner fails the commit. */
+    public void requireFreeClaims() {
+        requiresFreeClaims = true;
+    }
+
+    /** Exempts the writes that follow from the limits on their bytes, except those of a scalar and of postings. Only for one element that a cluster may have held. */
+    public void waiveSizeLimits() {
+        getWriteState().writes().getSize().waiveLimits();
+    }
+
+    /** Exempts the writes that follow from {@code maxPostingBytes}. Only for restoring one vertex. */
+    public void waivePostingLimit() {
+        getWriteState().writes().getSize().waivePostingLimit();
+    }
+
+    /**
+     * Makes reads by id, also those of the commit, omit all vertex properties but those with a unique index or an expiry rule. Only
+     * for a transaction that removes elements, which then needs no memory for the other values of a vertex.
+     */
+    public void restrictReadsToRemoval() {
+        Stream<String> uniqueKeys =
+                getSchema().indexes().stream().filter(IndexDefinition::unique).map(IndexDefinition::property);
+        Stream<String> expiryKeys =
+                getSchema().findExpiryRules(ExpiryRule.Element.VERTEX).stream().map(ExpiryRule::property);
+        getWriteState()
+                .cache()
+                .restrictProperties(
+                        Stream.concat(uniqueKeys, expiryKeys).distinct().toList());
+    }
+
+    /** Runs {@code listener} if the writes so far are rolled back or aborted. */
+    public void addAbortListener(Runnable listener) {
+        abortListeners.add(listener);
+    }
+
+    void reportAbort() {
+        List<Runnable> listeners = List.copyOf(abortListeners);
+        abortListeners.clear();
+        listeners.forEach(Runnable::run);
+    }
+
+    public boolean isReadOnly() {
+        return state == null;
+    }
+
+    /** Returns about how much heap the buffered writes, the read conditions and the cached records take. */
+    public long estimateRetainedBytes() {
+        return state == null ? 0 : state.estimateRetainedBytes();
+    }
+
+    /** Returns the stored graph, whose reads are not validated. */
+    public Snapshot getSnapshot() {
+        return snapshot;
+    }
+
+    public long getTimestamp() {
+        return snapshot.getTimestamp();
+    }
+
+    public Schema getSchema() {
+        return snapshot.getSchema();
+    }
+
+    public ReadCounters getCounters() {
+        return snapshot.getCounters();
+    }
+
+    /** Returns the request whose deadline, class and cancellation apply to reads and to the commit. */
+    public RequestContext getContext() {
+        return snapshot.getContext();
+    }
+
+    /** Continues the transaction for another request of {@code g.tx()}. */
+    public void setContext(RequestContext context) {
+        snapshot.setContext(context);
+        startRequest();
+    }
+
+    private void startRequest() {
+        if (mode == Mode.INTERACTIVE) {
+            getWriteState().reads().startInteractiveRequest();
+        }
+    }
+
+    WriteState getWriteState() {
+        if (state == null) {
+            throw new IllegalStateException("Cannot write in a transaction with mode=" + mode);
+        }
+        return state;
+    }
+}

@@ -1,0 +1,351 @@
+package io.stratagraph.transaction;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.EdgeRanges;
+import io.stratagraph.model.query.Operator;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.SearchCondition;
+import io.stratagraph.model.query.ValuePredicate;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.transaction.read.Page;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The distinct read conditions of a write transaction, in the order of their first registration. */
+final class ReadSet {
+    /** Storage tests each recent change of a list against each of its ranges, so further ranges become the whole list. */
+    private static final int MAX_RANGE_COUNT_PER_LIST = 8;
+
+    /** Each added edge is tested against each filter list of a condition, so further ones become the empty list. */
+    private static final int MAX_FILTER_LIST_COUNT = 64;
+
+    private static final Set<Operator> INEQUALITIES = Set.of(Operator.LT, Operator.LTE, Operator.GT, Operator.GTE);
+
+    /** The filters of one read of edges: those of storage, and those of the front server. */
+    private record ListFilters(List<PropertyFilter> filters, EdgeTest laterFilters) {
+        boolean testEdge(EdgeRecord edge) {
+            return filters.stream().allMatch(filter -> filter.test(edge))
+                    && laterFilters.testEdge(edge, null) != EdgeTest.Verdict.FAILS;
+        }
+    }
+
+    private final WriteSet writes;
+    private final Set<ReadCondition> distinctConditions = new HashSet<>();
+    private final List<ReadCondition> conditions = new ArrayList<>();
+
+    /** Null until the first search by index or scan, so that other transactions pay nothing. */
+    private @Nullable UpsertGuard upsertGuard;
+
+    private final SearchSet searches = new SearchSet();
+    private final Map<ReadCondition.Adjacency, Integer> rangeCounts = new HashMap<>();
+
+    /** What queries read under {@link Isolation#SNAPSHOT}, and a later write may still require to be validated. */
+    private final Set<ReadCondition> snapshotReads = new LinkedHashSet<>();
+
+    /** The filters of the queries behind each of the {@link #snapshotReads} of edges, whose bounds may accept more edges. */
+    private final Map<ReadCondition, List<ListFilters>> snapshotFilters = new HashMap<>();
+
+    /** Null until the first one. */
+    private @Nullable WindowReads windowReads;
+
+    /** The vertices of which a query has read all properties, with the strictest isolation of those reads. */
+    private final Map<ElementId, Isolation> wholeReads = new HashMap<>();
+
+    /** That of the current request; null outside {@code g.tx()}. */
+    private @Nullable StaleReadGuard staleReadGuard;
+
+    private Isolation isolation = Isolation.SERIALIZABLE;
+    private boolean isEdgeUpsert;
+    private int claimCount;
+
+    ReadSet(WriteSet writes) {
+        this.writes = writes;
+    }
+
+    void setIsolation(Isolation newIsolation) {
+        isolation = newIsolation;
+        isEdgeUpsert = false;
+    }
+
+    void markEdgeUpsert() {
+        isEdgeUpsert = true;
+    }
+
+    Isolation getIsolation() {
+        return isolation;
+    }
+
+    /** Returns the searches, for the caller to add at most one. */
+    SearchSet getSearches() {
+        checkConditionCount();
+        return searches;
+    }
+
+    List<SearchCondition> collectSearches(int partitionCount) {
+        return searches.collectConditions(writes, partitionCount);
+    }
+
+    /** Adds a condition that is validated under any isolation. */
+    void addCondition(ReadCondition condition) {
+        if (condition instanceof ReadCondition.AdjacencyRange range
+                && !distinctConditions.contains(range)
+                && rangeCounts.merge(range.list(), 1, Integer::sum) > MAX_RANGE_COUNT_PER_LIST) {
+            addCondition(range.list());
+        } else if (distinctConditions.add(condition)) {
+            conditions.add(condition);
+            claimCount += condition instanceof ReadCondition.Claim ? 1 : 0;
+            checkConditionCount();
+        }
+    }
+
+    /** Adds something that a query read, as far as the isolation requires. */
+    void addQueryRead(ReadCondition condition) {
+        if (staleReadGuard != null) {
+            staleReadGuard.addRead(condition);
+        }
+        if (condition instanceof ReadCondition.AllProperties read) {
+            if (isWhollyRead(read.vertex())) {
+                return;
+            }
+            wholeReads.put(read.vertex(), isolation);
+        }
+        if (isolation == Isolation.SERIALIZABLE || condition instanceof ReadCondition.Claim) {
+            addCondition(condition);
+        } else if (condition instanceof ReadCondition.Property
+                || condition instanceof ReadCondition.AllProperties
+                || (condition instanceof ReadCondition.Adjacency pair && pair.neighbor() != null)) {
+            snapshotReads.add(condition);
+            checkConditionCount();
+        }
+    }
+
+    void startInteractiveRequest() {
+        staleReadGuard = new StaleReadGuard();
+    }
+
+    StaleReadGuard getStaleReadGuard() {
+        return Objects.requireNonNull(staleReadGuard);
+    }
+
+    /** The first read of all properties covers every later one, since the transaction only adds to the keys that it has overwritten. */
+    private boolean isWhollyRead(ElementId vertex) {
+        Isolation earlier = wholeReads.isEmpty() ? null : wholeReads.get(vertex);
+        return earlier == isolation || earlier == Isolation.SERIALIZABLE;
+    }
+
+    int getConditionCount() {
+        return conditions.size()
+                + snapshotReads.size()
+                + searches.getCount()
+                + (windowReads == null ? 0 : windowReads.getCount());
+    }
+
+    /** Adds what {@code query} tests and returns at {@code vertex}, except what the transaction wrote itself. */
+    void addVertexRead(ElementId vertex, VertexQuery query) {
+        VertexChange change = writes.findVertexChange(vertex);
+        if (change != null && change.hidesStored()) {
+            return;
+        }
+        addQueryRead(new ReadCondition.VertexExistence(vertex));
+        Set<String> writtenKeys = change == null ? Set.of() : change.properties.keySet();
+        List<String> keys = query.returnsRecord() ? query.propertyKeys() : List.of();
+        if (keys == null) {
+            addQueryRead(new ReadCondition.AllProperties(vertex, List.copyOf(writtenKeys)));
+            return;
+        }
+        for (PropertyFilter filter : query.filters()) {
+            addPropertyRead(vertex, filter.key(), writtenKeys);
+        }
+        for (String key : keys) {
+            addPropertyRead(vertex, key, writtenKeys);
+        }
+    }
+
+    void addAdjacencyRead(ElementId vertex, AdjacencyQuery query) {
+        query.forEachReadCondition(vertex, this::addCondition);
+    }
+
+    /**
+     * Adds what the result of {@code query} at {@code vertex} depends on.
+     *
+     * @param laterFilters the caller discards the edges that fail it
+     * @param lastEdge the edge with which the result reached the limit, or null
+     * @param isEmpty false if the result is known to have an edge
+     * @param edges those of the result that the caller has
+     */
+    void addListRead(
+            ElementId vertex,
+            AdjacencyQuery query,
+            EdgeTest laterFilters,
+            @Nullable EdgeRecord lastEdge,
+            boolean isEmpty,
+            List<EdgeRecord> edges) {
+        if (isolation == Isolation.SNAPSHOT && (isEdgeUpsert || mayPrecedeAddition(query, isEmpty))) {
+            ListFilters filters = new ListFilters(query.filters(), laterFilters);
+            query.forEachReadCondition(vertex, lastEdge, read -> addSnapshotListRead(read, filters));
+            checkConditionCount();
+        } else {
+            query.forEachReadCondition(vertex, lastEdge, this::addQueryRead);
+            if (isolation == Isolation.SNAPSHOT && query.neighbor() == null) {
+                windowReads = windowReads == null ? new WindowReads(writes) : windowReads;
+                windowReads.addRead(vertex, query, laterFilters, lastEdge, isEmpty, edges);
+                checkConditionCount();
+            }
+        }
+    }
+
+    /** Adds the conditions of the {@link WindowReads}, once the writes are complete. */
+    CompletableFuture<Void> planWindowConditions(SnapshotCache cache) {
+        return windowReads == null
+                ? CompletableFuture.completedFuture(null)
+                : windowReads.planConditions(cache, this::addCondition);
+    }
+
+    private void addSnapshotListRead(ReadCondition read, ListFilters filters) {
+        snapshotReads.add(read);
+        List<ListFilters> filterLists = snapshotFilters.computeIfAbsent(read, _ -> new ArrayList<>(1));
+        if (filterLists.size() <= MAX_FILTER_LIST_COUNT && !filterLists.contains(filters)) {
+            filterLists.add(
+                    filterLists.size() < MAX_FILTER_LIST_COUNT ? filters : new ListFilters(List.of(), EdgeTest.NONE));
+        }
+    }
+
+    /** Tells the look-up of an upsert from a check that found edges in a window, counted some, or took the first in an order. */
+    private static boolean mayPrecedeAddition(AdjacencyQuery query, boolean isEmpty) {
+        if (!isEmpty && query.output() == AdjacencyQuery.Output.COUNT) {
+            return false;
+        }
+        List<ValuePredicate> predicates = query.filters().stream()
+                .flatMap(filter -> filter.predicates().stream())
+                .toList();
+        boolean hasWindow = predicates.stream().map(ValuePredicate::operator).anyMatch(INEQUALITIES::contains);
+        return predicates.stream().anyMatch(UniqueLookups::testsEquality)
+                || (query.order() == null && (isEmpty || !hasWindow));
+    }
+
+    /** Adds what the query's {@code result} at {@code vertex} depends on. No edge after a reached limit can change it. */
+    void addEdgesRead(ElementId vertex, AdjacencyQuery query, EdgeTest laterFilters, Page<EdgeRecord> result) {
+        List<EdgeRecord> edges = result.items();
+        // The transaction may have changed the order value of an edge after storage selected it.
+        boolean endsAtLimit = !edges.isEmpty() && edges.size() >= query.limit() && !isReplaced(edges.getLast());
+        addListRead(vertex, query, laterFilters, endsAtLimit ? edges.getLast() : null, edges.isEmpty(), edges);
+    }
+
+    /** Returns the condition that covers the half of {@code edge} in {@code direction}, and its parallel edges. */
+    static ReadCondition.Adjacency createEdgeCondition(EdgeKey edge, Direction direction) {
+        return new ReadCondition.Adjacency(
+                edge.getVertex(direction), direction, edge.label(), edge.getVertex(direction.getOpposite()));
+    }
+
+    UpsertGuard getUpsertGuard() {
+        if (upsertGuard == null) {
+            upsertGuard = new UpsertGuard(this::addCondition);
+        }
+        return upsertGuard;
+    }
+
+    /** Adds the conditions that the {@link UpsertGuard} requires for {@code vertex}, which the transaction creates. */
+    void guardCreation(VertexRecord vertex) {
+        if (upsertGuard != null) {
+            upsertGuard.claimVertex(vertex.label(), vertex.properties());
+        }
+    }
+
+    /** Adds the conditions of the {@link UpsertGuard}, and appends its mutations. */
+    void planUpsertClaims(List<Mutation> mutations) {
+        if (upsertGuard != null) {
+            upsertGuard.planClaims(writes, mutations);
+        }
+    }
+
+    /** Returns what the commit must validate, given the writes so far. */
+    List<ReadCondition> collectConditions() {
+        if (!snapshotReads.isEmpty()) {
+            snapshotReads.forEach(this::addWrittenProperties);
+            addWrittenPairs();
+            snapshotReads.stream().filter(this::coversAddedEdge).forEach(this::addCondition);
+        }
+        return conditions;
+    }
+
+    private void addWrittenProperties(ReadCondition read) {
+        if (read instanceof ReadCondition.Property property
+                && getWrittenKeys(property.vertex()).contains(property.key())) {
+            addCondition(property);
+        } else if (read instanceof ReadCondition.AllProperties(ElementId vertex, List<String> excludedKeys)) {
+            Set<String> keys = new LinkedHashSet<>(getWrittenKeys(vertex));
+            excludedKeys.forEach(keys::remove);
+            keys.forEach(key -> addCondition(new ReadCondition.Property(vertex, key)));
+        }
+    }
+
+    private boolean coversAddedEdge(ReadCondition read) {
+        ReadCondition widened = read instanceof ReadCondition.AdjacencyRange range ? range.list() : read;
+        return widened instanceof ReadCondition.Adjacency list
+                && list.neighbor() == null
+                && !distinctConditions.contains(list)
+                && writes.getEdgeChanges(list.vertex(), list.direction()).stream()
+                        .anyMatch(change -> change.stored == null
+                                && change.current != null
+                                && EdgeRanges.coversEdge(read, list.direction(), change.current)
+                                && passesFilters(read, change.current));
+    }
+
+    private boolean passesFilters(ReadCondition read, EdgeRecord edge) {
+        return Objects.requireNonNull(snapshotFilters.get(read)).stream().anyMatch(filters -> filters.testEdge(edge));
+    }
+
+    /** Looks the conditions up by edge, because a vertex may have many of both. */
+    private void addWrittenPairs() {
+        for (EdgeChange change : writes.getEdgeChanges()) {
+            for (Direction half : Direction.values()) {
+                ReadCondition.Adjacency pair = createEdgeCondition(change.key, half);
+                Stream.of(pair, new ReadCondition.Adjacency(pair.vertex(), half, null, pair.neighbor()))
+                        .filter(snapshotReads::contains)
+                        .forEach(this::addCondition);
+            }
+        }
+    }
+
+    private Set<String> getWrittenKeys(ElementId vertex) {
+        VertexChange change = writes.findVertexChange(vertex);
+        return change == null ? Set.of() : change.properties.keySet();
+    }
+
+    private boolean isReplaced(EdgeRecord edge) {
+        EdgeChange change = writes.findEdgeChange(edge.key());
+        return change != null && change.stored != null;
+    }
+
+    private void checkConditionCount() {
+        if (getConditionCount() - (writes.needsAllClaims() ? claimCount : 0)
+                > TransactionLimits.MAX_READ_CONDITION_COUNT) {
+            throw StratagraphException.invalidRequest(
+                    "The write transaction reads more than maxReadConditionCount=%d keys; split it"
+                            .formatted(TransactionLimits.MAX_READ_CONDITION_COUNT));
+        }
+    }
+
+    private void addPropertyRead(ElementId vertex, String key, Set<String> writtenKeys) {
+        if (!writtenKeys.contains(key)) {
+            addQueryRead(new ReadCondition.Property(vertex, key));
+        }
+    }
+}

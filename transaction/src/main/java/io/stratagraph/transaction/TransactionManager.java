@@ -1,0 +1,406 @@
+package io.stratagraph.transaction;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.stratagraph.model.ErrorCode;
+import io.stratagraph.model.FeatureVersion;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.model.query.SearchCondition;
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.ReadPolicy;
+import io.stratagraph.protocol.transaction.AbortReason;
+import io.stratagraph.protocol.transaction.CommitCoordinator;
+import io.stratagraph.protocol.transaction.CommitRequest;
+import io.stratagraph.protocol.transaction.CommitResult;
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.work.MemoryPool;
+import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.runtime.work.WorkClass;
+import io.stratagraph.transaction.GraphTransaction.Mode;
+import io.stratagraph.transaction.read.ReadBatcher;
+import io.stratagraph.transaction.read.ReadCounters;
+import io.stratagraph.transaction.read.ReadLoad;
+import io.stratagraph.transaction.read.Snapshot;
+import io.stratagraph.transaction.read.StorageRefusedException;
+import io.stratagraph.transaction.search.IndexClient;
+import io.stratagraph.transaction.search.SnapshotExpiredException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts, commits and retries the transactions of one lane. Deadlines are values of {@link EventLoop#getNanos}.
+ *
+ * <p>A failure is a {@link StratagraphException} or whatever the body threw. A body runs again only when the previous
+ * attempt certainly applied nothing, or when an idempotency key makes that irrelevant, so it must keep no state between
+ * attempts. Overload is not retried: the refusal has to reach the client to reduce the load.
+ */
+public final class TransactionManager {
+    private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(64);
+
+    /** An attempt that starts later than this before the deadline would likely end with an unknown outcome. */
+    private static final long MIN_ATTEMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** A new leader refuses snapshots from before its history, which a new snapshot resolves. */
+    private static final int MAX_REFUSED_READ_RETRY_COUNT = 1;
+
+    /** Each rebuild of an index shard expires the earlier snapshots, and one rebuild may follow another. */
+    private static final int MAX_EXPIRED_SEARCH_RETRY_COUNT = 4;
+
+    private final EventLoop loop;
+    private final MemoryPool memoryPool;
+    private final ClusterView view;
+    private final ReadBatcher batcher;
+    private final CommitCoordinator coordinator;
+    private final ContendedWrites contendedWrites;
+    private final UniqueEdgeCheck uniqueEdgeCheck = new UniqueEdgeCheck();
+    private final IndexClient indexClient;
+    private final boolean forwardsIntents;
+    private final Counter keyReadCounter;
+    private final Counter roundTripCounter;
+    private final Counter commitCounter;
+    private final Counter retryCounter;
+
+    public TransactionManager(NodeRuntime runtime, ClusterView view) {
+        this(runtime, view, false, ReadPolicy.LEADER);
+    }
+
+    /** With {@code forwardsIntents}, each commit also sends its intent records to the index replicas. */
+    public TransactionManager(NodeRuntime runtime, ClusterView view, boolean forwardsIntents, ReadPolicy readPolicy) {
+        this.indexClient = new IndexClient(runtime, view);
+        this.forwardsIntents = forwardsIntents;
+        this.loop = runtime.getLoop();
+        this.memoryPool = runtime.getMemoryPool();
+        this.view = view;
+        this.batcher = new ReadBatcher(runtime, view, readPolicy);
+        this.coordinator = new CommitCoordinator(runtime, view);
+        this.contendedWrites = new ContendedWrites(runtime, view, this);
+        MeterRegistry registry = runtime.getMeterRegistry();
+        this.keyReadCounter = Counter.builder("stratagraph.front.key.reads")
+                .description("Keys that transactions read from storage")
+                .register(registry);
+        this.roundTripCounter = Counter.builder("stratagraph.front.read.round.trips")
+                .description("Round trips to storage that transactions made for reads")
+                .register(registry);
+        this.commitCounter = Counter.builder("stratagraph.front.commits")
+                .description("Committed transactions")
+                .register(registry);
+        this.retryCounter = Counter.builder("stratagraph.front.transaction.retries")
+                .description("Conflicts and failures that the server retried")
+                .register(registry);
+    }
+
+    public EventLoop getLoop() {
+        return loop;
+    }
+
+    public ReadLoad getReadLoad() {
+        return batcher;
+    }
+
+    /** Returns a context for work that no client can cancel. */
+    public RequestContext createContext(long deadlineNanos) {
+        return createContext(WorkClass.SHORT_READ, deadlineNanos);
+    }
+
+    public RequestContext createContext(WorkClass workClass, long deadlineNanos) {
+        return new RequestContext(memoryPool, workClass, deadlineNanos);
+    }
+
+    /** Runs {@code body} on a new read-only snapshot. */
+    public <T> CompletableFuture<T> runRead(
+            RequestContext context, Function<GraphTransaction, CompletableFuture<T>> body) {
+        return new Execution<>(Mode.READ_ONLY, false, context, body).start();
+    }
+
+    /** Like the other overload, in a context of its own. */
+    public <T> CompletableFuture<T> runRead(long deadlineNanos, Function<GraphTransaction, CompletableFuture<T>> body) {
+        return runInNewContext(deadlineNanos, context -> runRead(context, body));
+    }
+
+    /** Runs {@code body} and commits its writes; after a conflict, runs it again until the deadline. */
+    public <T> CompletableFuture<T> runWrite(
+            RequestContext context, Function<GraphTransaction, CompletableFuture<T>> body) {
+        return new Execution<>(Mode.WRITE, false, context, body).start();
+    }
+
+    /** Like the other overload, in a context of its own. */
+    public <T> CompletableFuture<T> runWrite(
+            long deadlineNanos, Function<GraphTransaction, CompletableFuture<T>> body) {
+        return runInNewContext(deadlineNanos, context -> runWrite(context, body));
+    }
+
+    /** Like {@link #runWrite}, but if a write with {@code idempotencyKey} has committed, returns that one's result, or fails if it was a different write. */
+    public <T> CompletableFuture<T> runWriteOnce(
+            RequestContext context,
+            IdempotencyKey idempotencyKey,
+            Codec<T> resultCodec,
+            Function<GraphTransaction, CompletableFuture<T>> body) {
+        return Futures.callSafely(() -> new Execution<>(
+                        Mode.WRITE, true, context, new IdempotentWrite<>(idempotencyKey, resultCodec, body))
+                .start());
+    }
+
+    /** Like the other overload, in a context of its own. */
+    public <T> CompletableFuture<T> runWriteOnce(
+            long deadlineNanos,
+            IdempotencyKey idempotencyKey,
+            Codec<T> resultCodec,
+            Function<GraphTransaction, CompletableFuture<T>> body) {
+        return runInNewContext(deadlineNanos, context -> runWriteOnce(context, idempotencyKey, resultCodec, body));
+    }
+
+    /**
+     * Starts a transaction that is never retried, at a snapshot with every write acknowledged so far. The caller ends
+     * it with {@link #commit} or {@link #rollBack}.
+     */
+    public CompletableFuture<GraphTransaction> begin(Mode mode, RequestContext context) {
+        return view.getSnapshotTimestamp()
+                .thenApply(timestamp -> new GraphTransaction(
+                        indexClient, new Snapshot(view, batcher, timestamp, context, new ReadCounters()), mode));
+    }
+
+    /** Like the other overload, in a context that is never closed and therefore must not reserve memory. */
+    public CompletableFuture<GraphTransaction> begin(Mode mode, long deadlineNanos) {
+        return begin(mode, createContext(deadlineNanos));
+    }
+
+    /** Starts an independent write transaction with the snapshot, schema and context of {@code other}. */
+    public GraphTransaction beginAtSnapshot(GraphTransaction other) {
+        return new GraphTransaction(indexClient, other.snapshot.withNewCounters(), Mode.WRITE);
+    }
+
+    private <T> CompletableFuture<T> runInNewContext(
+            long deadlineNanos, Function<RequestContext, CompletableFuture<T>> operation) {
+        RequestContext context = createContext(deadlineNanos);
+        CompletableFuture<T> result = operation.apply(context);
+        result.whenComplete((_, _) -> context.close());
+        return result;
+    }
+
+    /** Commits {@code transaction}. One without writes sends nothing: it is serialized at its snapshot. */
+    public CompletableFuture<Void> commit(GraphTransaction transaction) {
+        if (transaction.isReadOnly() || transaction.getWriteState().writes().isEmpty()) {
+            recordReads(transaction);
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<List<Mutation>> planned = Futures.callSafely(() -> uniqueEdgeCheck
+                .checkNewEdges(transaction)
+                .thenCompose(_ -> new CommitPlanner(transaction).planMutations()));
+        if (!collectSearches(transaction).isEmpty()) {
+            // Searches must be validated within seconds of the coordinator's latest timestamp.
+            planned = planned.thenCompose(mutations -> view.getTimestamp().thenApply(_ -> mutations));
+        } else if (transaction.mode == Mode.INTERACTIVE) {
+            // The coordinator needs a recent timestamp to keep the outcome known.
+            planned = planned.thenCombine(view.getTimestamp(), (mutations, timestamp) -> mutations);
+        }
+        return planned.whenComplete((mutations, error) -> recordReads(transaction))
+                .thenCompose(mutations -> sendCommit(transaction, mutations));
+    }
+
+    /** Ends {@code transaction} without applying its writes. */
+    public void rollBack(GraphTransaction transaction) {
+        recordReads(transaction);
+        transaction.reportAbort();
+    }
+
+    /** Returns the searches that a commit of {@code transaction} would validate. */
+    List<SearchCondition> collectSearches(GraphTransaction transaction) {
+        WriteState state = transaction.getWriteState();
+        ClusterMap map = view.getMap();
+        return map.featureVersion().includes(FeatureVersion.SEARCH_VALIDATION)
+                ? state.reads().collectSearches(map.getPartitionCount())
+                : List.of();
+    }
+
+    private CompletableFuture<Void> sendCommit(GraphTransaction transaction, List<Mutation> mutations) {
+        if (mutations.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+
+        CommitRequest request = new CommitRequest(
+                transaction.getTimestamp(),
+                transaction.getSchema().version(),
+                mutations,
+                transaction.getWriteState().reads().collectConditions(),
+                collectSearches(transaction),
+                transaction.getContext().getDeadlineNanos(),
+                forwardsIntents);
+        return coordinator.commit(request).thenAccept(result -> {
+            switch (result) {
+                case CommitResult.Committed committed -> {
+                    commitCounter.increment();
+                    if (forwardsIntents) {
+                        committed.intents().thenAccept(batches -> batches.forEach(indexClient::forwardIntents));
+                    }
+                }
+                case CommitResult.Aborted abort -> {
+                    transaction.reportAbort();
+                    throw convertAbort(transaction, abort);
+                }
+                case CommitResult.Unknown unknown -> throw StratagraphException.unknownOutcome(unknown.message());
+            }
+        });
+    }
+
+    private static StratagraphException convertAbort(GraphTransaction transaction, CommitResult.Aborted abort) {
+        if (abort.reason() == AbortReason.TOO_LARGE || abort.reason() == AbortReason.VERTEX_NOT_MARKED) {
+            return StratagraphException.invalidRequest(abort.message());
+        }
+        if (abort.reason() != AbortReason.ID_TAKEN) {
+            return new AbortedException(abort);
+        }
+        VertexChange created = abort.failedCondition() instanceof ReadCondition.VertexExistence existence
+                ? transaction.getWriteState().writes().findVertexChange(existence.vertex())
+                : null;
+        return created != null && created.isIdGenerated
+                ? new AbortedException(abort)
+                : StratagraphException.constraintViolation(abort.message());
+    }
+
+    private void recordReads(GraphTransaction transaction) {
+        keyReadCounter.increment((double) transaction.getCounters().getKeyReadCount());
+        roundTripCounter.increment((double) transaction.getCounters().getRoundTripCount());
+    }
+
+    /** The attempts of one request. */
+    private final class Execution<T> implements ContendedWrites.Request {
+        private final CompletableFuture<T> result = new CompletableFuture<>();
+        private final Mode mode;
+        private final boolean isIdempotent;
+        private final RequestContext context;
+        private final Function<GraphTransaction, CompletableFuture<T>> body;
+        private int retryCount;
+        private int refusedReadCount;
+        private int expiredSearchCount;
+        private @Nullable Object conflictKey;
+
+        /** Once set, no later failure proves that nothing was applied. */
+        private boolean hadUnknownOutcome;
+
+        Execution(
+                Mode mode,
+                boolean isIdempotent,
+                RequestContext context,
+                Function<GraphTransaction, CompletableFuture<T>> body) {
+            this.mode = mode;
+            this.isIdempotent = isIdempotent;
+            this.context = context;
+            this.body = body;
+        }
+
+        CompletableFuture<T> start() {
+            begin(mode, context).whenComplete((transaction, error) -> {
+                if (error == null) {
+                    runAttempt(transaction);
+                } else {
+                    handleFailure(Futures.unwrap(error));
+                }
+            });
+            return result;
+        }
+
+        private void runAttempt(GraphTransaction transaction) {
+            long startNanos = loop.getNanos();
+            Futures.callSafely(() -> body.apply(transaction)).whenComplete((value, error) -> {
+                if (error != null) {
+                    rollBack(transaction);
+                    handleFailure(Futures.unwrap(error));
+                } else if (contendedWrites.enqueueIfContended(this, transaction, startNanos)) {
+                    rollBack(transaction);
+                } else {
+                    commitAttempt(transaction, value);
+                }
+            });
+        }
+
+        private void commitAttempt(GraphTransaction transaction, T value) {
+            commit(transaction).whenComplete((_, error) -> {
+                if (error == null) {
+                    result.complete(value);
+                } else if (!contendedWrites.enqueueAfterConflict(this, transaction, Futures.unwrap(error))) {
+                    handleFailure(Futures.unwrap(error));
+                }
+            });
+        }
+
+        @Override
+        public long getDeadlineNanos() {
+            return context.getDeadlineNanos();
+        }
+
+        /** A transaction does not read its own idempotency claims, so two copies of a request must not share one. */
+        @Override
+        public boolean isCombinable() {
+            return !isIdempotent;
+        }
+
+        @Override
+        public @Nullable Object getConflictKey() {
+            return conflictKey;
+        }
+
+        @Override
+        public void setConflictKey(Object key) {
+            conflictKey = key;
+        }
+
+        @Override
+        public CompletableFuture<Runnable> runBody(GraphTransaction transaction) {
+            if (result.isDone()) {
+                return CompletableFuture.completedFuture(() -> {});
+            }
+            transaction.getWriteState().reads().setIsolation(Isolation.SERIALIZABLE);
+            RequestContext batchContext = transaction.getContext();
+            transaction.setContext(context);
+            return body.apply(transaction).thenApply(value -> {
+                transaction.setContext(batchContext);
+                return () -> result.complete(value);
+            });
+        }
+
+        @Override
+        public void handleFailure(Throwable error) {
+            boolean isUnknown =
+                    error instanceof StratagraphException failure && failure.getCode() == ErrorCode.UNKNOWN_OUTCOME;
+            hadUnknownOutcome |= isUnknown;
+            boolean canRetry = switch (error) {
+                case AbortedException aborted ->
+                    aborted.abort.reason() != AbortReason.OVERLOADED
+                            && aborted.abort.reason() != AbortReason.VERTEX_MARKED;
+                case StorageRefusedException _ -> refusedReadCount++ < MAX_REFUSED_READ_RETRY_COUNT;
+                case SnapshotExpiredException _ -> expiredSearchCount++ < MAX_EXPIRED_SEARCH_RETRY_COUNT;
+                default -> isUnknown && isIdempotent;
+            };
+            long backoffNanos = getBackoffNanos();
+            if (canRetry
+                    && !result.isDone()
+                    && context.getCancellation() == null
+                    && context.getDeadlineNanos() - loop.getNanos() > backoffNanos + MIN_ATTEMPT_NANOS) {
+                retryCount++;
+                retryCounter.increment();
+                loop.schedule(backoffNanos, this::start);
+            } else if (hadUnknownOutcome && !isUnknown) {
+                result.completeExceptionally(StratagraphException.unknownOutcome(
+                        "An attempt may have committed, and a later one failed: " + error.getMessage()));
+            } else {
+                result.completeExceptionally(error);
+            }
+        }
+
+        /** The first retry is immediate, because a leader reports a conflict only after the other write resolved. */
+        private long getBackoffNanos() {
+            long limitNanos = Math.min(MAX_BACKOFF_NANOS, MIN_BACKOFF_NANOS << Math.min(retryCount, 16));
+            return retryCount == 0 ? 0 : loop.getRandom().nextLong(limitNanos);
+        }
+    }
+}

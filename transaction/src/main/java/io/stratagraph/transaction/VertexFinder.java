@@ -1,0 +1,354 @@
+package io.stratagraph.transaction;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.ClaimKey;
+import io.stratagraph.model.graph.ClaimOwners;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.Disjunction;
+import io.stratagraph.model.query.Operator;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.PropertyOrder;
+import io.stratagraph.model.query.SearchCondition;
+import io.stratagraph.model.query.TermFilter;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.transaction.read.Page;
+import io.stratagraph.transaction.read.Scan;
+import io.stratagraph.transaction.read.Snapshot;
+import io.stratagraph.transaction.search.IndexClient;
+import io.stratagraph.transaction.search.SearchCursor;
+import io.stratagraph.transaction.search.SearchPlan;
+import io.stratagraph.transaction.search.SearchPlanner;
+import io.stratagraph.transaction.search.TermSearchPlanner;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans and runs the vertex searches of one transaction: by unique claim if possible, else by index, else by scan.
+ *
+ * <p>Vertices that earlier writes of the transaction may have added to a result are evaluated from the write set, and
+ * their stored hits are skipped. An interactive transaction outlives its request, so it repeats each search at a new timestamp and
+ * fails as retryable if the two results differ: a search never silently returns stale data.
+ *
+ * <p>In a write transaction, the finder registers what keeps other elements out of a result: the search itself, and the tested keys of
+ * the vertices that it evaluates one by one. The caller registers the hits that it uses.
+ */
+final class VertexFinder {
+    private static final int MAX_PAGE_SIZE = 4096;
+
+    private final IndexClient indexClient;
+    private final Snapshot snapshot;
+    private final @Nullable WriteState state;
+    private final boolean isInteractive;
+    private final boolean registersSearches;
+
+    VertexFinder(IndexClient indexClient, Snapshot snapshot, @Nullable WriteState state, boolean isInteractive) {
+        this(indexClient, snapshot, state, isInteractive, true);
+    }
+
+    private VertexFinder(
+            IndexClient indexClient,
+            Snapshot snapshot,
+            @Nullable WriteState state,
+            boolean isInteractive,
+            boolean registersSearches) {
+        this.indexClient = indexClient;
+        this.snapshot = snapshot;
+        this.state = state;
+        this.isInteractive = isInteractive;
+        this.registersSearches = registersSearches;
+    }
+
+    /** Returns a finder for searches whose results may have changed by the commit. */
+    VertexFinder withoutValidation() {
+        return new VertexFinder(indexClient, snapshot, state, false, false);
+    }
+
+    @Nullable
+    VertexSearch planSearch(VertexQuery query, @Nullable PropertyOrder order, boolean isLimited) {
+        if (query.labels().size() > 1 && order == null) {
+            List<VertexSearch> parts = query.labels().stream()
+                    .distinct()
+                    .map(only -> new VertexQuery(
+                            List.of(only), query.filters(), query.returnsRecord(), query.propertyKeys()))
+                    .map(part -> Objects.requireNonNull(planSearch(part, null, isLimited)))
+                    .toList();
+            if (parts.stream().noneMatch(VertexSearch::isScan)) {
+                return new VertexSearch(query, parts);
+            }
+        }
+        String label = switch (query.labels().size()) {
+            case 0 -> IndexDefinition.ANY_LABEL;
+            case 1 ->
+                query.labels().contains(IndexDefinition.ANY_LABEL)
+                        ? null
+                        : query.labels().getFirst();
+            default -> null;
+        };
+        if (label != null) {
+            for (PropertyFilter filter : query.filters()) {
+                for (IndexDefinition index : snapshot.getSchema().findIndexes(label, filter.key())) {
+                    List<ClaimKey> claims = index.isReadyAt(snapshot.getTimestamp())
+                            ? UniqueLookups.findClaimKeys(index, filter)
+                            : null;
+                    if (claims != null) {
+                        return order == null ? new VertexSearch(query, null, claims, null) : null;
+                    }
+                }
+            }
+        }
+        SearchPlan plan = SearchPlanner.plan(
+                snapshot.getSchema(), snapshot.getTimestamp(), label, query.filters(), order, isLimited);
+        return order == null || (plan != null && plan.isOrdered()) ? new VertexSearch(query, order, null, plan) : null;
+    }
+
+    /** Plans a search for at least the matches of {@code query} that meet all {@code disjunctions}. */
+    VertexSearch planSearch(VertexQuery query, List<Disjunction> disjunctions) {
+        VertexSearch best = Objects.requireNonNull(planSearch(query, null, false));
+        for (Disjunction disjunction : disjunctions) {
+            VertexQuery widened = disjunction.addTestedKeys(query);
+            List<VertexSearch> parts = new ArrayList<>();
+            for (Disjunction.Alternative alternative : disjunction.alternatives()) {
+                VertexQuery narrowed = alternative.narrowQuery(widened);
+                if (narrowed != null) {
+                    VertexSearch part = planSearch(narrowed, alternative.disjunctions());
+                    parts.addAll(part.parts.isEmpty() ? List.of(part) : part.parts);
+                }
+            }
+            VertexSearch union = new VertexSearch(query, parts);
+            best = union.getCostRank() < best.getCostRank() ? union : best;
+        }
+        return best;
+    }
+
+    VertexSearch planTermSearch(Map<?, ?> parameters) {
+        SearchPlan plan = TermSearchPlanner.plan(snapshot.getSchema(), snapshot.getTimestamp(), parameters);
+        PropertyFilter hasProperty =
+                PropertyFilter.of(String.valueOf(parameters.get("property")), Operator.EXISTS, true);
+        List<String> labels =
+                parameters.get("label") instanceof String label && !label.isEmpty() ? List.of(label) : List.of();
+        return new VertexSearch(new VertexQuery(labels, List.of(hasProperty), true, null), null, null, plan);
+    }
+
+    CompletableFuture<Page<VertexRecord>> findVertices(VertexSearch search, int expectedCount) {
+        if (search.parts.isEmpty()) {
+            return findPart(search, search, expectedCount);
+        }
+        // A write between two pages can change which parts find a vertex, so only its id identifies a repetition.
+        Set<ElementId> emittedIds = new HashSet<>();
+        return Futures.collectAll(IntStream.range(0, search.parts.size())
+                        .mapToObj(index -> findPart(search.parts.get(index), search, expectedCount)
+                                .thenApply(page -> page.mapPages(hits -> state == null
+                                        ? search.removeEarlierHits(index, hits)
+                                        : hits.stream()
+                                                .filter(hit -> emittedIds.add(hit.id()))
+                                                .toList())))
+                        .toList())
+                .thenApply(Page::concatenate);
+    }
+
+    /** Runs {@code search}, which has no parts, and is {@code union} or one of its parts. */
+    private CompletableFuture<Page<VertexRecord>> findPart(VertexSearch search, VertexSearch union, int expectedCount) {
+        if (state == null) {
+            return findStored(snapshot, search, search.query, expectedCount);
+        }
+        WriteState writeState = state;
+        if (search.claims != null) {
+            return findClaimOwners(writeState, search, search.claims);
+        }
+        VertexQuery query = search.query;
+        UniqueLookups.registerLiteralReads(snapshot.getSchema(), query, writeState.reads());
+        Set<ElementId> changedIds =
+                writeState.writes().getWrittenValues().findCandidates(query.filters(), search.order);
+        Isolation isolation = writeState.reads().getIsolation();
+        return testCandidates(writeState, changedIds, search)
+                .thenCombine(compareWrittenVertices(writeState, changedIds, search), (changed, _) -> changed)
+                .thenCombine(
+                        findStoredWhole(writeState, search, expectedCount)
+                                .thenApply(page -> trackPages(writeState.reads(), page, search, isolation)),
+                        (changed, stored) -> stored.mapPages(hits -> applyWrites(writeState, hits, changedIds, union))
+                                .mergeItems(
+                                        removeNulls(changed).stream()
+                                                .filter(search::accepts)
+                                                .toList(),
+                                        createComparator(search.order)));
+    }
+
+    private CompletableFuture<Void> compareWrittenVertices(
+            WriteState writeState, Set<ElementId> ids, VertexSearch search) {
+        return isInteractive
+                ? new WrittenElementComparison(snapshot, writeState)
+                        .compareVertices(ids, search, (hit, latest) -> compareHit(writeState.reads(), hit, latest))
+                : CompletableFuture.completedFuture(null);
+    }
+
+    /** Registers the tested keys of all {@code ids}, since a write of those of a rejected vertex can change the result too. */
+    private CompletableFuture<List<@Nullable VertexRecord>> testCandidates(
+            WriteState writeState, Set<ElementId> ids, VertexSearch search) {
+        VertexQuery query = search.query;
+        List<String> orderKeys = search.order == null ? List.of() : List.of(search.order.key());
+        VertexQuery tested = new VertexQuery(query.labels(), query.filters(), true, orderKeys);
+        if (registersSearches) {
+            ids.forEach(id -> writeState.reads().addVertexRead(id, tested));
+        }
+        return writeState.readVertices(List.copyOf(ids), query);
+    }
+
+    private Page<VertexRecord> trackPages(
+            ReadSet reads, Page<VertexRecord> page, VertexSearch search, Isolation isolation) {
+        if (!registersSearches) {
+            return page;
+        }
+        VertexQuery query = search.query;
+        TermFilter termFilter = search.indexPlan == null ? null : search.indexPlan.getTermFilter();
+        return search.order == null
+                ? reads.getSearches()
+                        .trackPages(
+                                page,
+                                new SearchCondition(false, query.labels(), query.filters(), null, termFilter),
+                                isolation)
+                : reads.getSearches().trackOrderedPages(page, query, search.order, isolation);
+    }
+
+    /** Scans the snapshot for the edges that have one of {@code labels}, or any if that is empty, and match {@code filters}. */
+    CompletableFuture<Page<EdgeRecord>> scanStoredEdges(List<String> labels, List<PropertyFilter> filters) {
+        ReadSet reads = Objects.requireNonNull(state).reads();
+        Isolation isolation = reads.getIsolation();
+        CompletableFuture<Page<EdgeRecord>> firstPage = isInteractive
+                ? SearchComparison.searchAndCompare(
+                                snapshot, source -> Scan.scanEdges(source, labels, filters), EdgeRecord::equals)
+                        .thenCombine(
+                                new WrittenElementComparison(snapshot, state).compareEdges(labels, filters),
+                                (page, _) -> page)
+                : Scan.scanEdges(snapshot, labels, filters);
+        return firstPage.thenApply(page ->
+                reads.getSearches().trackPages(page, new SearchCondition(true, labels, filters, null), isolation));
+    }
+
+    /** Returns the vertices of the snapshot that have one of {@code values} in any spelling, from the postings. */
+    CompletableFuture<List<VertexRecord>> findStoredOwners(IndexDefinition index, List<Object> values) {
+        VertexQuery query = new VertexQuery(
+                IndexDefinition.listAcceptedLabels(List.of(index)), List.of(), true, List.of(index.property()));
+        VertexSearch search = new VertexSearch(query, null, null, SearchPlanner.planOwnerSearch(index, values));
+        return findStored(snapshot, search, query, MAX_PAGE_SIZE)
+                .thenCompose(page -> page.collectItems(Integer.MAX_VALUE));
+    }
+
+    private CompletableFuture<Page<VertexRecord>> findClaimOwners(
+            WriteState writeState, VertexSearch search, List<ClaimKey> claims) {
+        CompletableFuture<?> checked = isInteractive
+                ? findStoredWhole(writeState, search, claims.size())
+                        .thenCompose(_ -> compareWrittenVertices(
+                                writeState,
+                                writeState.writes().getWrittenValues().findCandidates(search.query.filters(), null),
+                                search))
+                : CompletableFuture.completedFuture(null);
+        return checked.thenCompose(unchanged -> writeState.readClaims(claims))
+                .thenCompose(owners -> {
+                    Set<ElementId> candidates = decodeOwners(owners);
+                    claims.forEach(
+                            claim -> candidates.addAll(writeState.writes().getClaimCandidates(claim)));
+                    return testCandidates(writeState, candidates, search);
+                })
+                .thenApply(records -> Page.ofLast(removeNulls(records)));
+    }
+
+    private CompletableFuture<Page<VertexRecord>> findStoredWhole(
+            WriteState writeState, VertexSearch search, int expectedCount) {
+        VertexQuery query = search.query;
+        VertexQuery wholeQuery = new VertexQuery(query.labels(), query.filters(), true, null);
+        return isInteractive
+                ? SearchComparison.searchAndCompare(
+                        snapshot,
+                        source -> findStored(source, search, wholeQuery, expectedCount),
+                        (hit, latest) -> compareHit(writeState.reads(), hit, latest))
+                : findStored(snapshot, search, wholeQuery, expectedCount);
+    }
+
+    /** Returns whether both are one vertex. Later steps may filter or sort by any key, so they must not read one that differs. */
+    private static boolean compareHit(ReadSet reads, VertexRecord hit, VertexRecord latest) {
+        if (!hit.id().equals(latest.id()) || !hit.label().equals(latest.label())) {
+            return false;
+        }
+        Stream.concat(hit.properties().keySet().stream(), latest.properties().keySet().stream())
+                .filter(key -> !hit.getValues(key).equals(latest.getValues(key)))
+                .forEach(key -> reads.getStaleReadGuard().addStaleKey(hit.id(), key));
+        return true;
+    }
+
+    private CompletableFuture<Page<VertexRecord>> findStored(
+            Snapshot source, VertexSearch search, VertexQuery query, int expectedCount) {
+        if (search.claims != null) {
+            return source.readClaims(search.claims)
+                    .thenCompose(owners -> source.readVertices(List.copyOf(decodeOwners(owners)), query))
+                    .thenApply(records -> Page.ofLast(removeNulls(records)));
+        }
+        if (search.indexPlan == null) {
+            return Scan.scanVertices(source, query);
+        }
+        source.getCounters().countRoundTrip();
+        SearchCursor cursor = indexClient.openCursor(
+                search.indexPlan,
+                source.getTimestamp(),
+                query.propertyKeys(),
+                (ids, verification, readsAll) -> readsAll
+                        ? source.readVertices(ids, verification)
+                        : source.readLeadingVertices(ids, verification));
+        return readIndexPage(cursor, Math.clamp(expectedCount, 1, MAX_PAGE_SIZE));
+    }
+
+    private static CompletableFuture<Page<VertexRecord>> readIndexPage(SearchCursor cursor, int pageSize) {
+        return cursor.next(pageSize)
+                .thenApply(vertices -> vertices.isEmpty() || cursor.isExhausted()
+                        ? Page.ofLast(vertices)
+                        : new Page<>(vertices, () -> readIndexPage(cursor, Math.min(2 * pageSize, MAX_PAGE_SIZE))));
+    }
+
+    private static List<VertexRecord> applyWrites(
+            WriteState state, List<VertexRecord> hits, Set<ElementId> skippedIds, VertexSearch search) {
+        state.cache().addVertices(hits);
+        List<VertexRecord> visible = new ArrayList<>(hits.size());
+        for (VertexRecord hit : hits) {
+            VertexRecord current =
+                    skippedIds.contains(hit.id()) ? null : state.applyWrites(hit.id(), hit, search.query);
+            if (current != null && search.accepts(current)) {
+                visible.add(current);
+            }
+        }
+        return visible;
+    }
+
+    private static @Nullable Comparator<VertexRecord> createComparator(@Nullable PropertyOrder order) {
+        return order == null ? null : order.createVertexComparator();
+    }
+
+    private static Set<ElementId> decodeOwners(List<byte[]> owners) {
+        Set<ElementId> ids = new LinkedHashSet<>();
+        for (byte[] owner : owners) {
+            ids.addAll(ClaimOwners.VERTICES.decode(owner));
+        }
+        return ids;
+    }
+
+    private static List<VertexRecord> removeNulls(List<@Nullable VertexRecord> records) {
+        List<VertexRecord> present = new ArrayList<>(records.size());
+        for (VertexRecord record : records) {
+            if (record != null) {
+                present.add(record);
+            }
+        }
+        return present;
+    }
+}

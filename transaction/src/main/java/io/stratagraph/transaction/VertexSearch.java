@@ -1,0 +1,104 @@
+package io.stratagraph.transaction;
+
+import io.stratagraph.model.graph.ClaimKey;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.Operator;
+import io.stratagraph.model.query.PropertyOrder;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.transaction.search.SearchPlan;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A planned search for vertices. It is valid only in the transaction that planned it. */
+public final class VertexSearch {
+    final VertexQuery query;
+    final @Nullable PropertyOrder order;
+
+    /** The claims whose owners are all possible matches, or null if claims do not serve the search. */
+    final @Nullable List<ClaimKey> claims;
+
+    /** Null for a search by claims and for a scan. */
+    final @Nullable SearchPlan indexPlan;
+
+    /** One search per label or alternative, if there are several and none needs a scan; otherwise empty. */
+    final List<VertexSearch> parts;
+
+    VertexSearch(
+            VertexQuery query,
+            @Nullable PropertyOrder order,
+            @Nullable List<ClaimKey> claims,
+            @Nullable SearchPlan indexPlan) {
+        this.query = query;
+        this.order = order;
+        this.claims = claims;
+        this.indexPlan = indexPlan;
+        this.parts = List.of();
+    }
+
+    VertexSearch(VertexQuery query, List<VertexSearch> parts) {
+        this.query = query;
+        this.order = null;
+        this.claims = null;
+        this.indexPlan = null;
+        this.parts = parts;
+    }
+
+    /**
+     * Returns whether {@code query} may be the look-up of an upsert although its request only reads: it asks for several
+     * values, or has some condition and finds nothing.
+     */
+    public static boolean mayPrecedeCreation(VertexQuery query, BooleanSupplier hasHit) {
+        boolean listsValues = query.filters().stream()
+                .flatMap(filter -> filter.predicates().stream())
+                .anyMatch(predicate -> predicate.operator() == Operator.WITHIN);
+        boolean hasCondition = !query.labels().isEmpty() || !query.filters().isEmpty();
+        return listsValues || (hasCondition && !hasHit.getAsBoolean());
+    }
+
+    public boolean usesClaims() {
+        return claims != null;
+    }
+
+    public boolean isScan() {
+        return claims == null && indexPlan == null && parts.isEmpty();
+    }
+
+    /** Names the access path for {@code explain()} and {@code profile()}; holds no property value. */
+    public String getDescription() {
+        if (!parts.isEmpty()) {
+            return parts.stream().map(VertexSearch::getDescription).collect(Collectors.joining(" and "));
+        }
+        if (indexPlan != null) {
+            return "index " + String.join(" or ", indexPlan.getIndexNames());
+        }
+        return claims == null ? "scan" : "unique claim";
+    }
+
+    /** Tests a whole vertex that already matches {@link #query}. */
+    boolean accepts(VertexRecord vertex) {
+        if (!parts.isEmpty()) {
+            return parts.stream().anyMatch(part -> part.query.matches(vertex) && part.accepts(vertex));
+        }
+        return (indexPlan == null || indexPlan.matches(vertex))
+                && (order == null || !vertex.getValues(order.key()).isEmpty());
+    }
+
+    /** Returns a number that is lower for a search that probably has fewer candidates. */
+    int getCostRank() {
+        if (indexPlan != null) {
+            return indexPlan.getCostRank();
+        }
+        return claims != null
+                ? 0
+                : parts.stream().mapToInt(VertexSearch::getCostRank).max().orElse(Integer.MAX_VALUE);
+    }
+
+    /** Returns those {@code hits} of the part at {@code partIndex} that no earlier part finds. */
+    List<VertexRecord> removeEarlierHits(int partIndex, List<VertexRecord> hits) {
+        return hits.stream()
+                .filter(hit -> parts.subList(0, partIndex).stream().noneMatch(part -> part.query.matches(hit)))
+                .toList();
+    }
+}

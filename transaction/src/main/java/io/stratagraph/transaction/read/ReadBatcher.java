@@ -1,0 +1,151 @@
+package io.stratagraph.transaction.read;
+
+import io.micrometer.core.instrument.Counter;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.ReadPolicy;
+import io.stratagraph.protocol.storage.ReadBatch;
+import io.stratagraph.protocol.storage.ReadOperation;
+import io.stratagraph.protocol.storage.ReadRequest;
+import io.stratagraph.protocol.storage.ReadResult;
+import io.stratagraph.protocol.storage.TemplateCache;
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.runtime.work.WorkClass;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Sends the reads of one lane, through a {@link ReadQueue} per partition and class. One timer enforces the deadlines and
+ * cancellations of all of them, so a read that completes within a tick pays for neither.
+ */
+public final class ReadBatcher implements ReadLoad {
+    static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+    /** Bounds the requests that an election can keep waiting. */
+    static final int MAX_WAITING_READ_COUNT = 4096;
+
+    final KeySplitter keySplitter = new KeySplitter();
+
+    private final NodeRuntime runtime;
+    private final ClusterView view;
+    private final ReadPolicy policy;
+    private final Counter resendCounter;
+    private final PacedReads pacedReads;
+    private final TemplateCache<ReadOperation, byte[]> templates = new TemplateCache<>();
+
+    /** The short reads of partition {@code p} are at index {@code 2 * p}, and its background reads follow. */
+    private final List<ReadQueue> queues = new ArrayList<>();
+
+    private boolean isTickScheduled;
+    private long queueDelayNanos;
+    private int waitingReadCount;
+
+    public ReadBatcher(NodeRuntime runtime, ClusterView view, ReadPolicy policy) {
+        this.runtime = runtime;
+        this.view = view;
+        this.policy = policy;
+        this.pacedReads = new PacedReads(runtime.getLoop(), this::enqueuePart);
+        this.resendCounter = Counter.builder("stratagraph.front.reads.resent")
+                .description("Reads sent again because their replica redirected them or became unreachable")
+                .register(runtime.getMeterRegistry());
+    }
+
+    /** Reads one page of a scan. */
+    CompletableFuture<ReadResult> readScanPage(ReadRequest request, RequestContext context) {
+        ScanPart part = new ScanPart(request, context);
+        add(part);
+        return part.getRead();
+    }
+
+    @Override
+    public long getQueueDelayNanos() {
+        return queueDelayNanos;
+    }
+
+    @Override
+    public int getWaitingReadCount() {
+        return waitingReadCount;
+    }
+
+    /** Sends {@code part} with the next frame for its replica, unless its request is paced. */
+    void add(ReadPart part) {
+        if (part.getContext().isPaced()) {
+            pacedReads.addPart(part);
+        } else {
+            enqueuePart(part);
+        }
+    }
+
+    private void enqueuePart(ReadPart part) {
+        int index = 2 * part.getPartition() + (part.getContext().getWorkClass() == WorkClass.BACKGROUND ? 1 : 0);
+        while (queues.size() <= index) {
+            int partition = queues.size() / 2;
+            queues.add(new ReadQueue(
+                    this, runtime, partition, view.getRouter().getRoute(partition), queues.size() % 2 == 1));
+        }
+        queues.get(index).add(part);
+    }
+
+    /** Returns the template of {@code operation}, which has no keys. */
+    byte[] getTemplate(ReadOperation operation) {
+        byte[] template = templates.find(operation);
+        if (template == null) {
+            template = ReadBatch.encodeTemplate(operation);
+            templates.put(operation, template, template.length);
+        }
+        return template;
+    }
+
+    EventLoop getLoop() {
+        return runtime.getLoop();
+    }
+
+    ReadPolicy getPolicy() {
+        return policy;
+    }
+
+    long getEpoch(long timestamp) {
+        return view.getEpoch(timestamp);
+    }
+
+    void countResend() {
+        resendCounter.increment();
+    }
+
+    boolean tryAddWaitingRead() {
+        if (waitingReadCount >= MAX_WAITING_READ_COUNT) {
+            return false;
+        }
+        waitingReadCount++;
+        return true;
+    }
+
+    void scheduleTick() {
+        if (!isTickScheduled) {
+            isTickScheduled = true;
+            runtime.getLoop().schedule(TICK_NANOS, this::tick);
+        }
+    }
+
+    private void tick() {
+        isTickScheduled = false;
+        long nowNanos = runtime.getLoop().getNanos();
+        long[] delaysNanos = new long[(queues.size() + 1) / 2];
+        waitingReadCount = 0;
+        // A failed read may start another, which may add a queue.
+        for (int index = 0; index < queues.size(); index++) {
+            ReadQueue queue = queues.get(index);
+            if (queue.tick(nowNanos)) {
+                scheduleTick();
+                waitingReadCount += queue.outage.isActive() ? queue.partCount : 0;
+            }
+        }
+        Arrays.setAll(delaysNanos, partition -> queues.get(2 * partition).getQueueDelayNanos(nowNanos));
+        Arrays.sort(delaysNanos);
+        queueDelayNanos = delaysNanos[delaysNanos.length / 2];
+    }
+}

@@ -1,0 +1,262 @@
+package io.stratagraph.transaction.read;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.SlotTable;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.graph.ClaimKey;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.AdjacencyPage;
+import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.storage.ReadOperation;
+import io.stratagraph.protocol.storage.ReadRequest;
+import io.stratagraph.protocol.storage.ReadResult;
+import io.stratagraph.protocol.storage.VertexResults;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.work.RequestContext;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored graph at one timestamp, without any transaction's buffered writes.
+ *
+ * <p>A batch is split by partition and sent to the replicas in parallel; results come back in the order of the keys.
+ * The {@link ReadBatcher} combines the requests of all snapshots of a lane.
+ */
+public final class Snapshot {
+    /** The work of reading a further page of a long list. */
+    private static final int CONTINUATION_WORK_UNITS = 1024;
+
+    /** Reading at the source takes a request per target, which costs more than it saves for a large frontier. */
+    private static final int MAX_REVERSED_TARGET_COUNT = 256;
+
+    /** No stored vertex has an empty label. */
+    private static final VertexRecord UNREAD_VERTEX = new VertexRecord(ElementId.of(0), "", Map.of());
+
+    private final ClusterView view;
+    private final ReadBatcher batcher;
+    private final long timestamp;
+    private final Schema schema;
+    private final SlotTable slots;
+    private final ReadCounters counters;
+    private RequestContext context;
+
+    /** {@code view} must just have returned {@code timestamp}, so that its schema is the current one. */
+    public Snapshot(
+            ClusterView view, ReadBatcher batcher, long timestamp, RequestContext context, ReadCounters counters) {
+        if (!view.isReady()) {
+            throw StratagraphException.retryable("The cluster has no partitions yet");
+        }
+        this.view = view;
+        this.batcher = batcher;
+        this.timestamp = timestamp;
+        this.schema = view.getMap().schema();
+        this.slots = view.getMap().slots();
+        this.context = context;
+        this.counters = counters;
+    }
+
+    private Snapshot(Snapshot other) {
+        this.view = other.view;
+        this.batcher = other.batcher;
+        this.timestamp = other.timestamp;
+        this.schema = other.schema;
+        this.slots = other.slots;
+        this.context = other.context;
+        this.counters = new ReadCounters();
+    }
+
+    public Snapshot withNewCounters() {
+        return new Snapshot(this);
+    }
+
+    public long getTimestamp() {
+        return timestamp;
+    }
+
+    public Schema getSchema() {
+        return schema;
+    }
+
+    public int getPartitionCount() {
+        return slots.getPartitionCount();
+    }
+
+    public ReadCounters getCounters() {
+        return counters;
+    }
+
+    public RequestContext getContext() {
+        return context;
+    }
+
+    public void setContext(RequestContext newContext) {
+        context = newContext;
+    }
+
+    /** Returns a snapshot that includes every write acknowledged until now. */
+    public CompletableFuture<Snapshot> openLatest() {
+        return view.getSnapshotTimestamp().thenApply(latest -> new Snapshot(view, batcher, latest, context, counters));
+    }
+
+    /** Returns, for each of {@code ids}, its record or null if it is absent or does not match. */
+    public CompletableFuture<List<@Nullable VertexRecord>> readVertices(List<ElementId> ids, VertexQuery query) {
+        return readRecords(ids, query, null);
+    }
+
+    /** Like {@link #readVertices}, for the first of {@code ids} that have a few MiB together, and at least for one. */
+    public CompletableFuture<List<@Nullable VertexRecord>> readLeadingVertices(List<ElementId> ids, VertexQuery query) {
+        return readRecords(ids, query, _ -> UNREAD_VERTEX).thenApply(records -> {
+            int readCount = records.indexOf(UNREAD_VERTEX);
+            return readCount < 0 ? records : new ArrayList<>(records.subList(0, readCount));
+        });
+    }
+
+    private CompletableFuture<List<@Nullable VertexRecord>> readRecords(
+            List<ElementId> ids,
+            VertexQuery query,
+            @Nullable Function<ElementId, @Nullable VertexRecord> postponedValueFactory) {
+        FrontFilters filters = FrontFilters.trySplit(query);
+        BiFunction<ByteReader, ElementId, @Nullable VertexRecord> valueDecoder = filters == null
+                ? VertexResults::readRecord
+                : (reader, id) -> filters.filterRecord(VertexResults.readRecord(reader, id));
+        return readBatch(
+                ids,
+                new ReadOperation.Vertices(filters == null ? query : filters.storageQuery(), List.of()),
+                valueDecoder,
+                postponedValueFactory);
+    }
+
+    public CompletableFuture<List<Boolean>> testVertices(List<ElementId> ids, VertexQuery query) {
+        if (PropertyFilter.hasLargeFilter(query.filters())) {
+            return readVertices(ids, query)
+                    .thenApply(records -> records.stream().map(Objects::nonNull).toList());
+        }
+        return readBatch(ids, new ReadOperation.Vertices(query, List.of()), (reader, _) -> reader.readBoolean(), null);
+    }
+
+    public CompletableFuture<List<byte[]>> readClaims(List<ClaimKey> keys) {
+        return readBatch(keys, new ReadOperation.Claims(List.of()), (reader, _) -> reader.readBytes(), null);
+    }
+
+    public CompletableFuture<List<Page<EdgeRecord>>> readEdges(List<ElementId> ids, AdjacencyQuery query) {
+        return readAdjacency(ids, query, AdjacencyPage::edges);
+    }
+
+    /** Returns the first page at each of {@code ids}, with the items that {@code itemsOf} selects. */
+    public <T> CompletableFuture<List<Page<T>>> readAdjacency(
+            List<ElementId> ids, AdjacencyQuery query, Function<AdjacencyPage, List<T>> itemsOf) {
+        ElementId source = query.direction() == Direction.IN ? query.neighbor() : null;
+        if (source != null && ids.size() <= MAX_REVERSED_TARGET_COUNT && hasEdgeOrder(query.labels())) {
+            return Futures.collectAll(ids.stream()
+                    .map(target -> readAtSource(source, target, query, itemsOf))
+                    .toList());
+        }
+        return readPages(ids, query, null, itemsOf);
+    }
+
+    /** Reads the page at {@code cursor}, which is null or comes from the same query at any snapshot. */
+    public CompletableFuture<AdjacencyPage> readAdjacencyPage(
+            ElementId id, AdjacencyQuery query, byte @Nullable [] cursor) {
+        return readPage(id, query, cursor, page -> List.of(page))
+                .thenCompose(first -> first.collectItems(1))
+                .thenApply(List::getFirst);
+    }
+
+    /** Reads one page of {@code scan} from {@code partition}. */
+    CompletableFuture<ReadResult> readPartition(int partition, ReadOperation scan) {
+        StratagraphException cancellation = context.getCancellation();
+        return cancellation != null
+                ? CompletableFuture.failedFuture(cancellation)
+                : batcher.readScanPage(
+                        new ReadRequest(
+                                partition, view.getEpoch(timestamp), timestamp, scan, slots.getRange(partition)),
+                        context);
+    }
+
+    private boolean hasEdgeOrder(List<String> labels) {
+        return schema.edgeOrders().stream().anyMatch(order -> labels.isEmpty() || labels.contains(order.label()));
+    }
+
+    /** Reads {@code incoming} from the outgoing halves: on an ordered label, only they are indexed by neighbor. */
+    private <T> CompletableFuture<Page<T>> readAtSource(
+            ElementId source, ElementId target, AdjacencyQuery incoming, Function<AdjacencyPage, List<T>> itemsOf) {
+        AdjacencyQuery outgoing = new AdjacencyQuery(
+                Direction.OUT,
+                incoming.labels(),
+                target,
+                incoming.filters(),
+                incoming.order(),
+                incoming.limit(),
+                incoming.output(),
+                incoming.propertyKeys());
+        return readAdjacency(
+                        List.of(source),
+                        outgoing,
+                        page -> itemsOf.apply(new AdjacencyPage(
+                                page.count(),
+                                Collections.nCopies(page.neighbors().size(), source),
+                                page.edges(),
+                                page.summary(),
+                                page.cursor())))
+                .thenApply(List::getFirst);
+    }
+
+    private <T> CompletableFuture<List<Page<T>>> readPages(
+            List<ElementId> ids,
+            AdjacencyQuery query,
+            byte @Nullable [] cursor,
+            Function<AdjacencyPage, List<T>> itemsOf) {
+        context.recordWork(cursor == null ? 0 : CONTINUATION_WORK_UNITS);
+        return readBatch(
+                ids,
+                new ReadOperation.Adjacency(query, List.of(), cursor),
+                (reader, id) -> {
+                    AdjacencyPage page = AdjacencyPage.CODEC.decode(reader);
+                    byte[] nextCursor = page.cursor();
+                    return new Page<>(
+                            itemsOf.apply(page),
+                            nextCursor == null ? null : () -> readPage(id, query, nextCursor, itemsOf));
+                },
+                id -> new Page<>(List.of(), () -> readPage(id, query, cursor, itemsOf)));
+    }
+
+    private <T> CompletableFuture<Page<T>> readPage(
+            ElementId id, AdjacencyQuery query, byte @Nullable [] cursor, Function<AdjacencyPage, List<T>> itemsOf) {
+        return readPages(List.of(id), query, cursor, itemsOf).thenApply(List::getFirst);
+    }
+
+    private <K, V extends @Nullable Object> CompletableFuture<List<V>> readBatch(
+            List<K> keys,
+            ReadOperation operation,
+            BiFunction<ByteReader, K, V> valueDecoder,
+            @Nullable Function<K, V> postponedValueFactory) {
+        if (keys.isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        StratagraphException cancellation = context.getCancellation();
+        if (cancellation != null) {
+            return CompletableFuture.failedFuture(cancellation);
+        }
+        context.recordWork(keys.size());
+        counters.countRoundTrip();
+        counters.keyReadCount += keys.size();
+        FrontierRead<K, V> read =
+                new FrontierRead<>(batcher, keys, timestamp, context, operation, valueDecoder, postponedValueFactory);
+        read.start(slots);
+        return read;
+    }
+}

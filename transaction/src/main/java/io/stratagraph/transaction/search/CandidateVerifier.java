@@ -1,0 +1,134 @@
+package io.stratagraph.transaction.search;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.protocol.index.Postings;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns candidate postings into results.
+ *
+ * <p>Invariant: a posting is accepted only if its vertex matches the search at the snapshot, and its key is the first
+ * of that vertex's keys that the scan visits. So a vertex with stale postings or several values appears once, at the
+ * position of its stored value, and no set of earlier results is needed.
+ */
+final class CandidateVerifier {
+    /** Bounds the values that a word search tests one by one while its index is being rebuilt. */
+    private static final int MAX_TESTED_VALUE_COUNT = 100_000;
+
+    private final VertexReader reader;
+    private final VertexQuery query;
+    private final IndexDefinition index;
+    private final Predicate<byte[]> keyCondition;
+    private final Predicate<VertexRecord> termCondition;
+    private final boolean descending;
+    private final boolean testsEveryValue;
+    private int testedValueCount;
+
+    /** The candidates whose vertices the last read did not reach. */
+    private List<byte[]> remainder = List.of();
+
+    /** Per vertex of one read, so that a text with many candidates is split once. */
+    private final Map<ElementId, byte[]> firstKeys = new HashMap<>();
+
+    CandidateVerifier(
+            VertexReader reader,
+            VertexQuery query,
+            IndexScan scan,
+            Predicate<VertexRecord> termCondition,
+            boolean descending) {
+        this.reader = reader;
+        this.query = query;
+        this.index = scan.index();
+        this.keyCondition = scan.createKeyCondition();
+        this.termCondition = termCondition;
+        this.descending = descending;
+        this.testsEveryValue = scan.textCondition() != null;
+    }
+
+    /** Returns the vertices of the accepted {@code candidates}, in their order. Without {@code readsAll}, it may leave a remainder. */
+    CompletableFuture<List<VertexRecord>> verify(List<byte[]> candidates, boolean readsAll) {
+        return verifyPostings(testsEveryValue ? selectMatchingValues(candidates) : candidates, readsAll);
+    }
+
+    /** Returns whether {@link #verifyRemainder} must precede the next {@link #verify}. */
+    boolean hasRemainder() {
+        return !remainder.isEmpty();
+    }
+
+    void setRemainder(List<byte[]> candidates) {
+        remainder = candidates;
+    }
+
+    CompletableFuture<List<VertexRecord>> verifyRemainder() {
+        return verifyPostings(remainder, false);
+    }
+
+    private CompletableFuture<List<VertexRecord>> verifyPostings(List<byte[]> postings, boolean readsAll) {
+        if (postings.isEmpty()) {
+            return CompletableFuture.completedFuture(new ArrayList<>());
+        }
+        List<ElementId> ids = postings.stream().map(Postings::getVertexId).toList();
+        List<ElementId> distinctIds = List.copyOf(new LinkedHashSet<>(ids));
+        return reader.readVertices(distinctIds, query, readsAll).thenApply(vertices -> {
+            Map<ElementId, @Nullable VertexRecord> verticesById = HashMap.newHashMap(vertices.size());
+            for (int i = 0; i < vertices.size(); i++) {
+                verticesById.put(distinctIds.get(i), vertices.get(i));
+            }
+            int readCount =
+                    vertices.size() == distinctIds.size() ? ids.size() : ids.indexOf(distinctIds.get(vertices.size()));
+            remainder = List.copyOf(postings.subList(readCount, postings.size()));
+            List<VertexRecord> accepted = new ArrayList<>(vertices.size());
+            for (int i = 0; i < readCount; i++) {
+                VertexRecord vertex = verticesById.get(ids.get(i));
+                if (vertex != null && isFirstPosting(postings.get(i), vertex) && termCondition.test(vertex)) {
+                    accepted.add(vertex);
+                }
+            }
+            firstKeys.clear();
+            return accepted;
+        });
+    }
+
+    private List<byte[]> selectMatchingValues(List<byte[]> postings) {
+        testedValueCount += postings.size();
+        if (testedValueCount > MAX_TESTED_VALUE_COUNT) {
+            throw StratagraphException.retryable(
+                    "index=%s is being rebuilt after an upgrade; until then a search reads at most maxValueCount=%d"
+                            .formatted(index.getName(), MAX_TESTED_VALUE_COUNT));
+        }
+        return postings.stream().filter(keyCondition).toList();
+    }
+
+    private boolean isFirstPosting(byte[] posting, VertexRecord vertex) {
+        byte[] key = firstKeys.computeIfAbsent(vertex.id(), _ -> findFirstKey(vertex));
+        return key.length > 0 && Arrays.mismatch(key, posting) == key.length;
+    }
+
+    /** Returns an empty array if the scan visits no key of {@code vertex}. */
+    private byte[] findFirstKey(VertexRecord vertex) {
+        List<Object> values = new ArrayList<>(1);
+        for (PropertyValue property : vertex.getValues(index.property())) {
+            values.add(property.value());
+        }
+        List<byte[]> keys = index.encodeKeys(values);
+        for (byte[] key : descending ? keys.reversed() : keys) {
+            if (keyCondition.test(key)) {
+                return key;
+            }
+        }
+        return new byte[0];
+    }
+}

@@ -1,0 +1,81 @@
+package io.stratagraph.transaction.search;
+
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.IndexKeys;
+import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.model.schema.KeyFormat;
+import io.stratagraph.protocol.index.FuzzyMatcher;
+import io.stratagraph.protocol.index.FuzzyWord;
+import io.stratagraph.protocol.index.KeyRanges;
+import io.stratagraph.protocol.index.Postings;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One way to find a superset of a search's results: every result has a posting of {@code index} in {@code ranges}.
+ *
+ * @param textCondition what the string of a key must satisfy, where the front server tests every value of the index
+ */
+record IndexScan(
+        IndexDefinition index,
+        KeyRanges ranges,
+        Shape shape,
+        @Nullable FuzzyWord fuzzyWord,
+        @Nullable Predicate<String> textCondition) {
+
+    /** How narrow the ranges are, from the most to the least selective in the absence of statistics. */
+    enum Shape {
+        UNIQUE_VALUES,
+        VALUES,
+        BOUNDED_RANGE,
+        OPEN_RANGE,
+        ALL_VALUES
+    }
+
+    IndexScan(IndexDefinition index, KeyRanges ranges, Shape shape) {
+        this(index, ranges, shape, null, null);
+    }
+
+    /** Returns whether {@code index} keeps the two date types under different tags. */
+    static boolean separatesDateTypes(IndexDefinition index) {
+        return index.keyFormat() == KeyFormat.LITERAL && index.type() == IndexType.DATETIME;
+    }
+
+    /** Splits this scan into parts within which key order is value order. */
+    List<IndexScan> splitIntoSortedParts() {
+        return separatesDateTypes(index)
+                ? Stream.of(
+                                KeyRanges.ofTag(IndexKeys.MULTI_VALUED).union(KeyRanges.ofTag(IndexKeys.DATE_TIME)),
+                                KeyRanges.ofTag(IndexKeys.DATE))
+                        .map(part -> new IndexScan(index, ranges.intersect(part), shape))
+                        .toList()
+                : List.of(this);
+    }
+
+    /** Returns the order by value that merges the postings of all shards and sorted parts. */
+    Comparator<byte[]> createPostingOrder(boolean descending) {
+        if (!separatesDateTypes(index)) {
+            return Postings.getOrder(descending);
+        }
+        Comparator<byte[]> ascending = Comparator.<byte[], Instant>comparing(posting ->
+                        posting[0] == IndexKeys.MULTI_VALUED ? Instant.MIN : IndexKeys.decodeInstant(posting))
+                .thenComparing(Postings.getOrder(false));
+        return descending ? ascending.reversed() : ascending;
+    }
+
+    /** Returns the test of whether this scan visits the postings of a key. */
+    Predicate<byte[]> createKeyCondition() {
+        if (textCondition != null) {
+            return key -> ranges.contains(key) && textCondition.test(IndexKeys.decodeString(key));
+        }
+        if (fuzzyWord == null) {
+            return ranges::contains;
+        }
+        FuzzyMatcher matcher = new FuzzyMatcher(fuzzyWord);
+        return key -> ranges.contains(key) && matcher.matches(key);
+    }
+}

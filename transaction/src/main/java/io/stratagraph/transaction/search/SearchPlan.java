@@ -1,0 +1,90 @@
+package io.stratagraph.transaction.search;
+
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.PropertyOrder;
+import io.stratagraph.model.query.TermFilter;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.IndexDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** How the index tier serves one search. It holds operands and index ids, so it serves one request. */
+public final class SearchPlan {
+    private final VertexQuery conditions;
+    private final @Nullable TermFilter termFilter;
+    private final List<IndexScan> scans;
+    private final @Nullable PropertyOrder order;
+
+    /**
+     * Creates a plan.
+     *
+     * @param termFilter what a result must satisfy besides {@code filters}, and a read of storage does not evaluate
+     * @param scans the alternatives, the default first; with an {@code order}, the first is on its key
+     */
+    SearchPlan(
+            String label,
+            List<PropertyFilter> filters,
+            @Nullable TermFilter termFilter,
+            List<IndexScan> scans,
+            @Nullable PropertyOrder order) {
+        this.conditions = new VertexQuery(
+                label.equals(IndexDefinition.ANY_LABEL) ? List.of() : List.of(label), filters, true, null);
+        this.termFilter = termFilter;
+        this.scans = scans;
+        this.order = order;
+    }
+
+    /** Returns whether the cursor yields the order that the planner was given; if not, the caller sorts. */
+    public boolean isOrdered() {
+        return order != null;
+    }
+
+    /** Returns whether a vertex with all its properties is a result, as for one that the transaction has written. */
+    public boolean matches(VertexRecord vertex) {
+        return conditions.matches(vertex) && getTermCondition().test(vertex);
+    }
+
+    public @Nullable TermFilter getTermFilter() {
+        return termFilter;
+    }
+
+    /** Returns the indexes that the search may read, as {@code label.property}. */
+    public List<String> getIndexNames() {
+        return scans.stream().map(scan -> scan.index().getName()).distinct().toList();
+    }
+
+    /** Returns a number from 0 that is lower for a plan that probably has fewer candidates. */
+    public int getCostRank() {
+        return scans.getFirst().shape().ordinal();
+    }
+
+    List<IndexScan> getScans() {
+        return scans;
+    }
+
+    @Nullable
+    PropertyOrder getOrder() {
+        return order;
+    }
+
+    Predicate<VertexRecord> getTermCondition() {
+        return termFilter == null ? _ -> true : termFilter::testVertex;
+    }
+
+    /** Returns the read that verifies the candidates of {@code scan} and also returns {@code propertyKeys}. */
+    VertexQuery createVerificationQuery(IndexScan scan, @Nullable List<String> propertyKeys) {
+        if (propertyKeys == null) {
+            return conditions;
+        }
+        List<String> keys = new ArrayList<>(propertyKeys);
+        for (IndexScan source : List.of(scan, scans.getFirst())) {
+            if (!keys.contains(source.index().property())) {
+                keys.add(source.index().property());
+            }
+        }
+        return new VertexQuery(conditions.labels(), conditions.filters(), true, keys);
+    }
+}
