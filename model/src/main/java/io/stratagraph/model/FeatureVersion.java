@@ -11,10 +11,12 @@ public enum FeatureVersion {
     /** Release 0.2.0: values that Gremlin defines as equal have one index key, one claim and one position in an order. */
     VALUE_EQUALITY,
     /** Release 0.3.0: the messages of wire version 4, with which a commit validates the searches of its transaction. */
-    SEARCH_VALIDATION;
+    SEARCH_VALIDATION,
+    /** Release 0.4.0: the messages of wire version 5. Code tests for each of its features with the predicate that names it. */
+    ONLINE_GROWTH;
 
     /** The highest version that this release supports. */
-    public static final FeatureVersion LATEST = SEARCH_VALIDATION;
+    public static final FeatureVersion LATEST = ONLINE_GROWTH;
 
     /** The numbers of the versions under which this release runs. Nodes exchange numbers, which an older release can decode. */
     public static final VersionRange SUPPORTED = new VersionRange(INITIAL.getNumber(), LATEST.getNumber());
@@ -31,5 +33,20 @@ public enum FeatureVersion {
     /** Returns whether the formats and rules of {@code other} are active under this version. */
     public boolean includes(FeatureVersion other) {
         return compareTo(other) >= 0;
+    }
+
+    /** Returns whether partition ids may have gaps, and the set of partitions may change. */
+    public boolean hasSparsePartitions() {
+        return includes(ONLINE_GROWTH);
+    }
+
+    /** Returns whether the schema may turn on the change feed. */
+    public boolean hasChangeFeed() {
+        return includes(ONLINE_GROWTH);
+    }
+
+    /** Returns whether a commit may repeat its searches at the commit timestamp, instead of preparing in every partition. */
+    public boolean hasSearchRefresh() {
+        return includes(ONLINE_GROWTH);
     }
 }
