@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A sorted map from posting to {@link PostingChange}. Its entries are packed into small leaves, because a tree of
- * single entries costs two cache misses per level, which limited catch-up; see journal/index-freshness.md.
+ * single entries costs two cache misses per level, which limited catch-up; see journal/decisions/index-freshness.md.
  */
 final class ChangeBuffer {
     private static final int LEAF_CAPACITY = 64;

@@ -46,7 +46,7 @@ final class IntentPuller {
 
     /**
      * The delay falls by at most this per round. A short delay gathers few searches, so without memory one sparse round
-     * would start a series of them; see journal/search-and-request-costs.md.
+     * would start a series of them; see journal/decisions/search-and-request-costs.md.
      */
     private static final long ROUND_DELAY_DECREMENT_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
 

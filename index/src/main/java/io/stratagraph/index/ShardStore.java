@@ -35,7 +35,7 @@ final class ShardStore {
 
     /**
      * This and {@link #MAX_FLUSH_INTERVAL_NANOS} bound the records that storage retains and a restart applies again. Every
-     * few flushes make the store rewrite a whole level, however small they are; see journal/search-and-request-costs.md.
+     * few flushes make the store rewrite a whole level, however small they are; see journal/decisions/search-and-request-costs.md.
      */
     private static final long FLUSH_RECORD_COUNT = 1_000_000;
 

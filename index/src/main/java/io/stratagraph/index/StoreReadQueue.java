@@ -21,7 +21,7 @@ final class StoreReadQueue {
 
     /**
      * A search costs the loop more the older its snapshot is, so a longer wait would lower the throughput and sustain itself; see
-     * journal/data-larger-than-memory.md.
+     * journal/decisions/data-larger-than-memory.md.
      */
     static final long MAX_WAIT_MILLIS = 100;
 

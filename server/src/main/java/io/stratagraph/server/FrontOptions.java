@@ -29,7 +29,7 @@ final class FrontOptions {
     /**
      * Off because a search pulls anyway: it gains no latency beyond our measurement noise, and raised the index tier's
      * CPU by 23% or more. Turn it on only if the link from storage to index nodes limits their pulls. See
-     * journal/index-freshness.md.
+     * journal/decisions/index-freshness.md.
      */
     @Option(
             names = "--forward-intents",

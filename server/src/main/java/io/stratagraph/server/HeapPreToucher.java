@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Maps the pages of the heap shortly before G1 first uses them. On a virtual machine, the page faults of one region can add 20 ms
  * to a pause. {@code -XX:+AlwaysPreTouch} would instead delay each start and make the whole heap resident; see
- * journal/storage-cpu.md.
+ * journal/decisions/storage-cpu.md.
  *
  * <p>G1 takes old regions from the low end of the heap and young ones from the high end. Mapping a page never changes its contents.
  */

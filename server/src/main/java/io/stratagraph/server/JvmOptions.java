@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * The JVM options of every node, in a deployment, a local cluster or a test. journal/tail-latency.md has the
+ * The JVM options of every node, in a deployment, a local cluster or a test. journal/decisions/tail-latency.md has the
  * measurements behind the collector's settings.
  */
 public final class JvmOptions {
@@ -23,7 +23,7 @@ public final class JvmOptions {
     private static final long MAX_YOUNG_MEBIBYTES = 1024;
     private static final Path HUGE_PAGE_SETTING = Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
 
-    /** Less inlining and fewer loop optimizations halve a storage node's compile time; see journal/storage-cpu.md. */
+    /** Less inlining and fewer loop optimizations halve a storage node's compile time; see journal/decisions/storage-cpu.md. */
     private static final List<String> STORAGE_COMPILER_OPTIONS = List.of(
             "-XX:InlineSmallCode=1000",
             "-XX:MaxInlineLevel=9",

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Returns freed native memory to Linux when the process outgrows its budgets. RocksDB frees blocks into the arenas of many
- * threads, where glibc keeps them. Trimming blocks allocations, so it is not periodic; see journal/data-larger-than-memory.md.
+ * threads, where glibc keeps them. Trimming blocks allocations, so it is not periodic; see journal/decisions/data-larger-than-memory.md.
  */
 final class NativeHeapTrimmer {
     private static final Logger LOG = LoggerFactory.getLogger(NativeHeapTrimmer.class);

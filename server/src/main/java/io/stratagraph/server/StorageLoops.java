@@ -1,6 +1,6 @@
 package io.stratagraph.server;
 
-/** How many event loops a storage node runs; see journal/storage-loops.md. */
+/** How many event loops a storage node runs; see journal/decisions/storage-loops.md. */
 public final class StorageLoops {
     static final int MAX_DATA_LOOP_COUNT = 64;
 

@@ -37,7 +37,7 @@ final class NodeProcessBuilder {
     private static final double HEAP_SHARE = 0.65;
     private static final long MIN_NODE_BYTES = 192L << 20;
 
-    /** The default of glibc. With few arenas, the threads that load cache misses contend; see journal/data-larger-than-memory.md. */
+    /** The default of glibc. With few arenas, the threads that load cache misses contend; see journal/decisions/data-larger-than-memory.md. */
     private static final int MALLOC_ARENAS_PER_CORE = 8;
 
     private final Path directory;
@@ -57,7 +57,8 @@ final class NodeProcessBuilder {
     static int computeStorageLoopCount(int frontCount, int storageCount, int indexCount) {
         float nodeCount = Math.max(1, frontCount + storageCount + indexCount / 2f);
         // Loopback frames are about 1 ms apart, and at that rate a second loop nearly doubles the CPU per operation.
-        // A local node therefore gets half the loops of a machine of its size; see journal/shared-connections.md.
+        // A local node therefore gets half the loops of a machine of its size; see
+        // journal/decisions/shared-connections.md.
         return StorageLoops.computeDataLoopCount((int) (Runtime.getRuntime().availableProcessors() / nodeCount / 2));
     }
 
@@ -176,7 +177,7 @@ final class NodeProcessBuilder {
 
     /**
      * One lane per two cores of a node's share. Each lane has a fixed cost, on every storage node too, so more of them
-     * raise the peak rate but lower the operations per core; see journal/tail-latency.md.
+     * raise the peak rate but lower the operations per core; see journal/decisions/tail-latency.md.
      */
     private int computeLaneCount() {
         return Math.max(1, hostCoreCount / cluster.nodes().size() / 2);

@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
  * <p>Overload is a queue delay that stays above its target for a whole window, so a burst or one pause
  * refuses nothing. Each such window lowers the limit on requests in progress, in proportion to the excess delay, and each
  * other window raises it. While it sheds, the mean delay of a window counts. Unlike a rate, that limit admits a request whenever one ends, so the bottleneck stays busy. See
- * journal/front-admission.md.
+ * journal/decisions/front-admission.md.
  */
 final class AdmissionControl {
     private static final Logger LOG = LoggerFactory.getLogger(AdmissionControl.class);

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Priorities do not protect short requests from the garbage collector, which stops the process for as long as it copies
  * the objects that heavy queries have recently allocated and still hold. So few such queries run at a time, and their time
- * and the growth of their memory are rate-limited. See journal/isolation.md.
+ * and the growth of their memory are rate-limited. See journal/decisions/isolation.md.
  */
 final class HeavyQueryScheduler {
     /** On a busy lane, a query is large after this much work, which takes about half a second. */

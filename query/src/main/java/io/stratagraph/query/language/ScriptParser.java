@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The parser knows the shape of the language (call chains, literals, constants) but not the signatures of steps:
  * those are checked later, exactly as for bytecode from a driver. It therefore accepts a superset of TinkerPop's
- * grammar, such as a binding in any argument position. See journal/script-parser.md.
+ * grammar, such as a binding in any argument position. See journal/decisions/script-parser.md.
  */
 final class ScriptParser {
     private static final Map<String, Terminal> TERMINALS = Map.of(

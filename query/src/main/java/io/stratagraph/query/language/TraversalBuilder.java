@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Builds TinkerPop's traversal from checked bytecode. TinkerPop's own translator takes the first applicable overload
- * that reflection lists and converts no numbers; see {@link StepOverloads} and journal/script-parser.md.
+ * that reflection lists and converts no numbers; see {@link StepOverloads} and journal/decisions/script-parser.md.
  */
 public final class TraversalBuilder {
     private static final StepOverloads SOURCE_METHODS =

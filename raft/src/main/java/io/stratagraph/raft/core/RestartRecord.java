@@ -4,7 +4,7 @@ import io.stratagraph.raft.ListedIncarnation;
 
 /**
  * What an active replica keeps outside its disk. A later process whose disk has all of it has forgotten nothing that the
- * replica told another, and therefore continues the incarnation. See journal/restart-record.md.
+ * replica told another, and therefore continues the incarnation. See journal/decisions/restart-record.md.
  */
 public record RestartRecord(long incarnation, long activationIndex, SyncedState synced) {
     /** Returns whether the replica of {@code nodeName} may resume with {@code log}. */

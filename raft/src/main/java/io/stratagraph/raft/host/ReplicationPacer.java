@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Decides when a loop syncs its log and when it sends appends. Both have a high fixed cost, so under load they form one cycle:
  * a sync starts once per period, and the appends leave when it completes, in the frames of the acknowledgements that it
  * causes. The period grows with the rate of writes, and is at least the transport's
- * send interval. See journal/replication-cycle.md.
+ * send interval. See journal/decisions/replication-cycle.md.
  *
  * <p>After an idle time, a burst of syncs is not delayed, and the appends leave as each one starts.
  */

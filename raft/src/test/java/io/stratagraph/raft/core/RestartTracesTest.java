@@ -9,7 +9,7 @@ import io.stratagraph.raft.core.ScriptedGroup.Envelope;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** One test for each trace with which a simpler restart rule loses an entry; journal/raft-core.md lists the rules. */
+/** One test for each trace with which a simpler restart rule loses an entry; journal/decisions/raft-core.md lists the rules. */
 class RestartTracesTest {
     @Test
     void neverCommitsAloneAfterVotersFallSilent() {

@@ -28,7 +28,7 @@ public final class RocksEnvironment implements AutoCloseable {
     private static final long MEBIBYTE = 1 << 20;
     private static final int LEVEL_SIZE_MULTIPLIER = 8;
     static final int LEVEL0_FILE_COUNT = 8;
-    /** Prefix filters let a scan skip files, so more can accumulate; see journal/rocksdb-tuning.md. */
+    /** Prefix filters let a scan skip files, so more can accumulate; see journal/decisions/rocksdb-tuning.md. */
     private static final int LEVEL0_FILTERED_FILE_COUNT = 12;
 
     private static final int MAX_SUBCOMPACTION_COUNT = 4;

@@ -85,7 +85,7 @@ public final class RpcTransport implements AutoCloseable {
      *
      * <p>If there are {@code newIoLoops}, they make the system calls and run TLS for accepted connections. That frees the node's
      * loops for requests but adds two thread switches per frame and so costs CPU in total. It is off by default; try it only
-     * where the loops are saturated by their sockets and cores are idle. See journal/storage-loop.md and journal/tail-latency.md.
+     * where the loops are saturated by their sockets and cores are idle. See journal/decisions/storage-loop.md and journal/decisions/tail-latency.md.
      */
     public NodeAddress listen(NodeAddress address, List<NettyLoop> newIoLoops) {
         ioLoops.addAll(newIoLoops);

@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
  * Chooses a node's send interval, the least time between two request frames of one connection. A frame costs system calls,
  * wake-ups and packets at both ends whatever its size, so the interval is the shortest one that keeps the node's frame rate
  * within a budget. It is 0 while the traffic fits the budget, and grows with the number of peers otherwise. The budget
- * shrinks as the node's loops get busy; see journal/shared-connections.md. Thread-safe, and performs no I/O.
+ * shrinks as the node's loops get busy; see journal/decisions/shared-connections.md. Thread-safe, and performs no I/O.
  */
 final class SendPacer {
     static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);

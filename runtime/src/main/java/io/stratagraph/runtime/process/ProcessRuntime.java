@@ -75,7 +75,7 @@ public final class ProcessRuntime implements AutoCloseable {
     private @Nullable AdminServer adminServer;
 
     static {
-        // Netty samples allocations with a stack trace by default; see journal/front-server-costs.md.
+        // Netty samples allocations with a stack trace by default; see journal/decisions/front-server-costs.md.
         if (System.getProperty("io.netty.leakDetection.level") == null) {
             ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         }

@@ -21,7 +21,7 @@ public record RuntimeOptions(
         Duration erasurePeriod) {
     public static final Duration DEFAULT_ERASURE_PERIOD = Duration.ofDays(1);
 
-    /** Chosen in journal/shared-connections.md. */
+    /** Chosen in journal/decisions/shared-connections.md. */
     public static final Duration DEFAULT_MAX_SEND_INTERVAL = Duration.ofMillis(24);
 
     public RuntimeOptions(byte[] clusterSecret, @Nullable TlsFiles tls, long storeMemoryBytes) {

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sends reads, writes and searches to a {@link PrivateCluster} until the JVM has compiled the code that serves them. The
- * real cluster gets none of that load. journal/warm-up.md has the alternatives and the measurements.
+ * real cluster gets none of that load. journal/decisions/warm-up.md has the alternatives and the measurements.
  */
 public final class WarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);

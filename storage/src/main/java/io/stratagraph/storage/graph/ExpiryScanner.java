@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one page of expired vertices or edges. No key orders them by time, which would add a write to every payment; see
- * journal/expiry.md. A cursor is a key without its prefix and space.
+ * journal/decisions/expiry.md. A cursor is a key without its prefix and space.
  */
 record ExpiryScanner(KeyLayout layout, NameDictionary names, ExpiryScan scan) {
     /** A few milliseconds of work. */

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link HotList}s of one partition. A read creates one when it would undo many additions; see journal/hot-partition.md. */
+/** The {@link HotList}s of one partition. A read creates one when it would undo many additions; see journal/decisions/hot-partition.md. */
 final class HotLists {
     /** Undoing fewer changes costs no more than reading a hot list. */
     private static final int MIN_CHANGE_COUNT = 16;

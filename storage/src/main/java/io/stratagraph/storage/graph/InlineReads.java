@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs short reads of the state store on the loop when they need no file, as when a filter excludes the key. Waking another
- * thread for one such read costs the loop as much as the read, and the node several times that; see journal/storage-cpu.md.
+ * thread for one such read costs the loop as much as the read, and the node several times that; see journal/decisions/storage-cpu.md.
  */
 final class InlineReads {
     /** Reads take at most the reciprocal of this as their share of the loop's time. */

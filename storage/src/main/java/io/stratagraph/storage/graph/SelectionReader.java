@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes the pages of {@link BackupMethods#READ_PAGE} from a {@link GraphSnapshot}. */
 record SelectionReader(GraphScanner scanner, KeyLayout layout, NameDictionary names, List<ElementId> markedIds) {
-    /** A page passes through two event loops, and larger ones delay other requests; see journal/whole-graph-jobs.md. */
+    /** A page passes through two event loops, and larger ones delay other requests; see journal/decisions/whole-graph-jobs.md. */
     private static final int MAX_PAGE_ENTRIES = 4096;
 
     BackupMethods.Page readPage(BackupMethods.Selection selection, byte @Nullable [] cursor) {

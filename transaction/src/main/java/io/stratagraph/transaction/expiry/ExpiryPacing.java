@@ -2,7 +2,7 @@ package io.stratagraph.transaction.expiry;
 
 /**
  * Limits the rate of one partition's expiry. Each added element permits one removal beyond {@link #BACKLOG_REMOVAL_RATE}, so expiry outpaces
- * the writes, and a backlog costs other requests little; see journal/expiry.md.
+ * the writes, and a backlog costs other requests little; see journal/decisions/expiry.md.
  */
 final class ExpiryPacing {
     /** Per second and storage node. */

@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** One scenario per execution that broke a simpler rule in a model of the protocol; see journal/index-freshness.md. */
+/** One scenario per execution that broke a simpler rule in a model of the protocol; see journal/decisions/index-freshness.md. */
 class IndexTraceTest {
     private final IndexCluster cluster = new IndexCluster(1, 1, 1);
     private final SimulatedNode replica = cluster.indexNodes.get(0);

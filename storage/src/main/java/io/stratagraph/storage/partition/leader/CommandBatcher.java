@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * that nobody waits for are held briefly for the next one. No command is proposed outside the term that produced it.
  */
 final class CommandBatcher {
-    /** Reads and prepares that need a held command expedite it, so the delay only saves syncs; see journal/decided-commits.md. */
+    /** Reads and prepares that need a held command expedite it, so the delay only saves syncs; see journal/decisions/decided-commits.md. */
     private static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);

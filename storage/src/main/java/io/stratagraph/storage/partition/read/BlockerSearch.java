@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the transaction for which one read must wait. A decision to commit is final before it is logged, so the read includes
  * the writes of such transactions instead of waiting for another round of replication. It waits for an abort to be applied,
- * because a deposed leader can decide one wrongly. See journal/decided-commits.md.
+ * because a deposed leader can decide one wrongly. See journal/decisions/decided-commits.md.
  */
 final class BlockerSearch {
     /** Bounds the work of one search on a hot key, whose decisions accumulate while replication stalls. */

@@ -1,134 +1,0 @@
-# Review of changed and loosened tests
-
-An independent model that wrote none of the changes reviewed them at 40dbde0b. "Ran" means that it ran the test, and "read" that it only read the
-code. It ran no cluster test, fault scenario or deliberate bug. Its only change is the tighter bound in `HeavyQuerySchedulerTest`.
-Rows that a [later review](#the-last-review) has settled show its verdict.
-
-## Tests that lost lines since 0.2.0
-
-No test file or deliberate bug was deleted.
-
-| Test | Verdict | How |
-| --- | --- | --- |
-| `ExpiryPredicatesTest`, `ExpiryTest` | Follow the new rule that a number which is no plausible time never expires, and assert both sides of it | Ran the first |
-| `ConcurrentUpsertTest` | Stricter. The replaced test required a history that is not serializable | Read |
-| `TransactionSessionTest` | As strict. Python's failed commit must now raise, and a new row keeps the case of an unidentified client | Read |
-| `WireFormatTest` | As strict for the request id, which now comes from the header | Read |
-| `RecoveryTraceTest` | As strict. It gives the consent that old disks now need, and a new test requires the refusal before it | Read |
-| The simulator's `OperatorClient` | Restored after this review. It had repeated its consent until the first read after a lost majority. It now consents a second time only for a rebooted sole voter, as the manual requires | Its author ran 300 seeds with `--lose-majority` |
-| `skip-upsert-claim-write.patch` | Same bug. `PhantomTest` must catch it instead of random seeds, because validated searches mask it after finalization | Ran `PhantomTest` without the patch |
-| `exclude-range-bounds.patch` | Same bug in moved code | Read |
-| `ReadRoutingTest` | Stricter | Ran |
-| `DifferentialTest`, `StoredDataTest`, `SchemaFileTest`, `FrontHealthTest`, `FaultRunTest`, `FaultRunCommand`, `NodeWireFormatTest`, `GraphChecker`, `RecordedTransaction`, `SlowRebuild`, `ClusterUnderTest` | Stricter | Read |
-| `RollingUpgradeTest` | As strict, with the next feature version | Read |
-| All others | As strict: new signatures, wider visibility, added cases or extracted methods | Read |
-
-Three checks that were added after 0.2.0 were changed again. All were only read.
-
-| Commit | Test | Verdict |
-| --- | --- | --- |
-| 0bb07c71 | `query-results.txt` | **Weaker, and a known issue.** The ids of `EUR` and `USD` [must collide](bug-queries-3-vertex-property-ids-collide.md) to stay those of 0.2.0. The old assertion runs in `KnownQueryIssuesTest`, expected to fail, and `refusesAnIdThatNamesPropertiesOfTwoVertices` covers `hasId()` |
-| 2ce6e6b2 | `query-results.txt` | Restored: all three original rows are back beside their replacements, and pass |
-| 6ea2c27a | `FrontMemoryTest` | Restored: one of 20 concurrent wide unions must complete. The change had hidden [a collapse](bug-concurrent-wide-unions-all-time-out.md) |
-
-## Checks that were loosened before 0.2.0
-
-| Commit | Check | Verdict | How |
-| --- | --- | --- | --- |
-| 2e039e06 | `SlowRebuild` | Restored: 2 Mbit/s from the start. This review does not show that it passes | Read |
-| b9917fdf | `FrontMemoryTest`, `simplePath()` | Restored | Read |
-| b9917fdf, 273e457b | `FrontMemoryTest`, wide union | No weakening: 500 branches is a documented limit, tested from both sides | Read |
-| bdc4758c | `PaymentChecker` | Restored: an expired payment must have been written, and appear once | Ran `AnswerCheckerTest` |
-| 8aea4c6b, 6b4d9ce0 | Warm-up | Restored in fault runs, also after `--upgrade-from`. `TestCluster` still skips it | See below |
-| 518c504d | `FrontHealthTest`, cold front server | Restored | Read |
-| 07574880, bec7778b | `FrontHealthTest`, warm-up requests | Restored; `WarmUpTest` now requires zero errors | Read |
-| ff68e389 | `DifferentialTest`, resends | Restored | Read |
-| 508b644d | `IndexTraceTest` | No weakening of the rule under test. Without the wait, the replica under test is still exact, and the other one's audit ends with `RETRYABLE` | Ran without the wait |
-| fd43e449 | `MembershipFaults` | Restored after this review. The last `--metadata` voter is replaced too, and the operator then updates that list, as the manual requires | Its author ran the simulator |
-| 0618bbe4 | `StressGraph` | Restored | Read |
-| ee492543 | `HeavyQuerySchedulerTest`, growth | Replaced by a narrower range: 40 MiB to 48 MiB plus two tasks. The old upper bound fails by 168,352 bytes. At 500 requests/s the lane is in the documented tier of 8 MiB/s | Ran both |
-| 0d20c00f | `HeavyQuerySchedulerTest`, pacing | Follows a documented change: moderate queries on a mixed lane are not paced | Ran the current test |
-| 8c959e30 | `ReadGenerator`, `FlowGenerator` | Replaced by `OperandGenerator.followSimplePaths`: two labels and no loop bound, though among 10 vertices | Read |
-| 7f84446a | `ReadRoutingTest` | Restored: 3 s for 60 ms. The case of 420 ms always had 5 s | Ran |
-| eab7cffa | `CongestedPartitionTest` | Restored. The old workload had hidden a collapse, in which 61 of 3,000 commits succeeded where 1,000 must. After its fix, about 1,100 do | Ran |
-| 4ccbd1ac | `SupernodeTest` | Tightened from 320 to a literal 288 store accesses, the measured maximum. **Still above the old 148,** by design: a cold read caches 256 entries instead of 128, and halving that is speed work | Ran both bounds |
-| 02278513 | `CanonicalForm` | Restored: `matchesTinkerGraphInExactRepresentations` runs all random queries with exact offsets, zeros and scales. It stores no negative zero, which TinkerGraph tells from zero; `returnsValuesInTheirWrittenRepresentation` does | Ran |
-| 02278513, e88d60b1 | `g_V_shortestpath`, `ScriptGrammarTest` | No weakening: intended deviations. TinkerGraph also returns 30 paths without `PathRetractionStrategy` | Read |
-| 85673b90 | `GherkinTest` | No weakening: the lower count is for the added GraphSON run, and GraphBinary excludes no further tag | Read |
-| 160200e1 | `ExamplesTest` | Restored: 1,500 payments | Ran |
-| a45d1392, 54f67b36, 3bc258ed | `RandomFaultsTest`, `LossyAccounts`, `DataLossConsentTest` | Restored before 0.2.0 by 53eef0c5, 6d308eae and 97100632, according to an earlier review | Not checked again |
-
-## Later changes
-
-Three other independent models read these. None wrote the change that it judged, and none ran the test for its verdict.
-
-| Test | Verdict |
-| --- | --- |
-| `SearchIsolationTest` | As strict. Two assertions of the removed lock priority changed, and `WriterStarvationTest` covers their purpose |
-| `KnownQueryIssuesTest`, `SnapshotEdgeCheckTest` | As strict. Each fixed case has a passing successor. The rounding case no longer checks the exit status |
-| `RoundTripTest` | As strict. Its graph is loaded in batches |
-| `MajorityLossTest` | As strict with `--rebuild-delay=300`. **Slightly weaker** in that it waits for the front server to store a decommission |
-| `OperatorClient` | Stricter. It still consents again for any inactive sole voter, without checking for a reboot |
-| `MembershipFaults`, `LoadAndRestoreTargetTest`, `DifferentialTest`, `query-results.txt` | Stricter |
-| `AdminProxy` | As strict |
-| `SupernodeTest` | Stricter, at 288 accesses, but still above the original 148 |
-
-## The last review
-
-Another independent model judged these at 26ed2642. It wrote none of them. The replacements are its own.
-
-| Test | Verdict | How |
-| --- | --- | --- |
-| `FrontMemoryTest.completesOrRefusesEachOfManyLargeResults` | **The old assertion was wrong,** and 26ed2642 was looser than necessary. Replaced; see below | Ran, also on 0.2.0 |
-| `FrontMemoryTest`, concurrent unions | Restored after a fix in the system | Ran |
-| `ClusterUnderTest.upgradeNodes` | Restored. The option had also skipped the warm-up of every later restart | One run of 60 s from 0.1.0 passed |
-| `TestCluster` | **Not restored.** A warm-up of up to 40 s for each test cluster does not fit the suite. Its tests meet cold nodes, which is no easier; `WarmUpTest`, `FrontHealthTest` and fault runs cover the warm-up | Read |
-| `HeavyQuerySchedulerTest`, pacing | No weakening of a promise: [the manual](../docs/queries.md#memory-and-overload) of 0.2.0 has these tiers, and the test asserts both sides of the threshold | Read |
-| `SupernodeTest` | **Not restored.** The bound is the cached head plus a constant, at a degree of a million, as it was at 148. The head has doubled | Read |
-| `CongestedPartitionTest` | Stricter. Both workloads keep their limits, and a third is new | Read |
-| `GraphCommandTest`, `PartialFailureTest`, `SlowNodeDetectorTest` | Stricter: added cases and extracted methods | Read |
-| `Front` of the index tests | As strict. Only helpers changed, though `applySchema` now builds an activator for each step. A build keeps its progress in the continuation | Read |
-| `admitsTheLargestElementOfARestore` | As strict. Its pool of 1 MiB had required admitting a body that exhausts the heap, and a new test covers small pools | Read |
-| `KnownStorageIssuesTest` | As strict. `--rebuild-delay=300` keeps a slow host from repairing the loss that the test needs | Read |
-| `DriverArgumentCheckTest` | **Weaker, and a known issue.** The first version refused correct programs. The case that it lost is expected to fail in `KnownDriverIssuesTest`, and merges are [checked again](bug-drivers-3-arguments-sent-as-maps.md) | Ran |
-
-**The shed read.** The front server, not storage, refuses a read that has waited 0.5 s for a congested partition. [The manual](../docs/transactions.md) promises that limit, and the code
-is that of 0.2.0. In six alternating cold runs of the test's requests, at a load average of about 50, both 0.2.0 and this build shed reads twice. With the storage node on a seventh of a core,
-both shed again. Waiting on would break the promise, so the system is unchanged. The test now accepts that refusal only with a wait of at least 500 ms, and requires the complete result when that
-request is sent again. As before, one of the 30 first attempts must succeed.
-
-## Changes after 26ed2642
-
-Independent models that wrote none of these read their diffs.
-
-| Test | Verdict |
-| --- | --- |
-| `ExecutorWorkTest.boundsTheSearchForErrorsBeforeDedup` | **Weaker.** Two conditions that can fail for one pair alone moved to a quadratic bound on a smaller hub. The linear bound had required skipping their errors |
-| `StalledLeaderTest`'s expected failure, now a case of `ReadRoutingTest` | Acceptable, but **not as strict.** It adds a limit of 1.5 s per request; it checks the step-down after 4 s instead of 2 s, and no full isolation |
-| The simulator's `MembershipFaults` | The old model was wrong: it removed the whole `--metadata` list of a node that had not joined yet. The new one spares that voter only beside a starting node without a cluster id or stored voters, which is justified. It is **narrower than the promises:** three changes reach the last listed voter only if each removes one, and `--metadata` is updated in the same instant |
-| `FrontMemoryTest.completesOrRefusesEachOfManyLargeResults` | Confirmed: the old assertion contradicted the manual, and the new one is as strict on memory |
-| The fixed cases of `KnownQueryIssuesTest` | As strict, except that the loop with `skip()` has the default timeout instead of 2 s |
-| `DriverValuesTest`, Go's byte | The old test was wrong |
-| `DataLossConsentTest`, `DelayedCommandTest`, `CsvLoaderTest`, `ConcurrentUpsertTest`, `SnapshotEdgeCheckTest` | Stricter |
-| `LoadAndRestoreTargetTest`, `AbandonedResponseTest`, `commit_after_unrecorded_refusal.py` | As strict |
-| `TimestampClientTest`, `stress_write_gap.sh` | As strict. The script now needs a harsher load to show the gap |
-| `query-results.txt`, `local(addV('copy'))` | The old row was wrong: TinkerGraph 3.8.1, which the reviewer ran, returns `[4, 4]` |
-| `WebSocketProbe` | Stricter; a partial message no longer counts as success |
-| The two phases of `bin/test` | No assertion, limit, seed or workload changed. **Milder** in that most nodes skip the optimizing compiler, and the `large` classes meet less contention |
-| `range_searches_beside_large_write.py` | It shows what remains of its issue. `SearchIsolationTest` and `WriteIndexTest` cover the fixed part |
-| The fault runner's `Clients` | As strict. A retry loop became a method, with the same 60 s, and the first writes of the registers still count from before it. Its other caller repeats only the final read of `PhantomRaces` |
-| The simulator's `Clients` | Stricter. It passes the cluster map instead of the partition count, so that under feature version 3 every search must still be exact at the commit. Under earlier versions the checks are unchanged |
-
-## Tests that had not been seen to fail
-
-An independent model undid each fix, or the line that carries it, and ran the tests. None needed a repair.
-
-| Undone | Tests that failed |
-| --- | --- |
-| ba2e15c3 | `LockTableTest.findsTheSameConflictsAndWritersAsAFullSearch` |
-| 2e87d8fe, caea964b, 6b4e7a19 | All of `VerificationQueueTest`, and the three cases of `AuthenticatorTest` with queued guesses at first, displaced and known passwords |
-| 87abb83f | `WorkThrottleTest.runsOneLongPreparationAtATimeAmongHeavyQueries` |
-| 608ffc1d, then also 26af92fa and 11e61b0a | 5, 13 and 23 cases of `CsvLoaderTest` |
-| 999f4e60, 0f99c68b | The shared edge id, and the three writes that keep the counts, in `LoadAndRestoreTargetTest`. Its cases of a taken edge id and of an undisturbed restore pass either way; they guard against a fix that goes too far |
-| 0a6cfea0 | `ClusterStartTest.copyOfADirectoryDoesNotControlTheOriginal` |
-| 298af35f, 7095a145 | `IndexReadinessTest`, `ClusterStatusCommandTest` and `RocksStoreTest`. The last checks the probe's buffer, but not that the probe uses it |
