@@ -15,7 +15,7 @@ import java.util.Arrays;
  *
  * <p>The owner is a vertex id or a claim key in a prefix-free encoding. A key without its suffix is a <b>unit key</b>.
  * The hash is the low half of the hash whose top bits are the slot. It gives every unit a fixed-length prefix for Bloom
- * filters, and makes key order agree with the order of the {@code ChangeLog} buckets, so that a range scan consults only
+ * filters, and makes key order agree with the order of the {@code UndoLog} buckets, so that a range scan consults only
  * the buckets that it passes.
  */
 public final class KeyLayout {
@@ -142,7 +142,7 @@ public final class KeyLayout {
         return (long) spaceOrdinal << Integer.SIZE | Integer.toUnsignedLong(hash);
     }
 
-    /** Returns the change log bucket of {@code key}. It never decreases with the key. */
+    /** Returns the undo log bucket of {@code key}. It never decreases with the key. */
     public int getBucket(byte[] key) {
         return getBucket(getHeader(key));
     }

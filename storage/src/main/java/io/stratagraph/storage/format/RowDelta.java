@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The properties that one commit writes to one vertex: {@link VertexRow} fields with one version and distinct names. A field
- * without values removes its key. Deltas exist only in the {@code ChangeLog}, never on disk.
+ * without values removes its key. Deltas exist only in the {@code UndoLog}, never on disk.
  */
 public final class RowDelta {
     /** The offsets of one field in the delta. */

@@ -12,7 +12,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A view of one immutable record of the {@link ChangeLog}: a fixed header, then the key, the value before the change,
+ * A view of one immutable record of the {@link UndoLog}: a fixed header, then the key, the value before the change,
  * the value after it and the delta. A length of -1 means absent. See {@link UnwrittenRows} for the values of a long row.
  */
 record Change(byte[] chunk, int offset) {

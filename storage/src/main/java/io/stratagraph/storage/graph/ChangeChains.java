@@ -10,7 +10,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Searches the records of a {@link ChangeLog}, which are chained per {@linkplain KeyLayout#getBucket bucket}, newest first.
+ * Searches the records of a {@link UndoLog}, which are chained per {@linkplain KeyLayout#getBucket bucket}, newest first.
  * Every link carries the highest timestamp behind it, so a reader at timestamp {@code r} stops at the first link that is at
  * most {@code r}, although commits apply out of timestamp order. It fails if, and only if, it must follow a link into a
  * collected chunk.

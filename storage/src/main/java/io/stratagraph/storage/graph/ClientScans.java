@@ -41,11 +41,11 @@ final class ClientScans {
     }
 
     private final DiskReadQueue diskReads;
-    private final ChangeLog log;
+    private final UndoLog log;
     private final UnwrittenRows unwrittenRows;
     private final Set<Scan> openScans = new LinkedHashSet<>();
 
-    ClientScans(DiskReadQueue diskReads, ChangeLog log, UnwrittenRows unwrittenRows) {
+    ClientScans(DiskReadQueue diskReads, UndoLog log, UnwrittenRows unwrittenRows) {
         this.diskReads = diskReads;
         this.log = log;
         this.unwrittenRows = unwrittenRows;

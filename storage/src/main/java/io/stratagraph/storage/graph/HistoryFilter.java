@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The highest timestamps of the changes that a read cannot detect in the newest state. A read at or above them skips the
- * {@link ChangeLog}, so its cost does not grow with the age of its snapshot. All are maxima, since commits apply out of order.
+ * {@link UndoLog}, so its cost does not grow with the age of its snapshot. All are maxima, since commits apply out of order.
  */
 final class HistoryFilter {
     /** Per bucket: the creation or drop of a vertex, and the removal of a property or an edge. */
@@ -16,9 +16,9 @@ final class HistoryFilter {
     /** Per label slot: the addition of an edge that is in a cached {@link AdjacencyHead}. */
     private final long[] headTimestamps = new long[KeyLayout.LABEL_SLOT_COUNT];
 
-    private final ChangeLog log;
+    private final UndoLog log;
 
-    HistoryFilter(ChangeLog log) {
+    HistoryFilter(UndoLog log) {
         this.log = log;
     }
 

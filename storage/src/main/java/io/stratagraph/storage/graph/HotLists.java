@@ -17,10 +17,10 @@ final class HotLists {
     private static final int MAX_LIST_COUNT = 8;
     private static final long MAX_UNREAD_TIME = Timestamps.fromMillis(5_000);
 
-    private final ChangeLog log;
+    private final UndoLog log;
     private final Int2ObjectMap<HotList> listsByLabelSlot = new Int2ObjectOpenHashMap<>();
 
-    HotLists(ChangeLog log) {
+    HotLists(UndoLog log) {
         this.log = log;
     }
 

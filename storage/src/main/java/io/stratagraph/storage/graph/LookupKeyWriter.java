@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * Derives the changes of look-up keys from those of edges, during write-back. They take no space in the {@link ChangeLog}, and
+ * Derives the changes of look-up keys from those of edges, during write-back. They take no space in the {@link UndoLog}, and
  * removing an edge needs no search for parallel edges on the loop. Thread-safe.
  *
  * <p>Invariant: each outgoing half in a sorted list of the state store has its look-up key there. A reader {@linkplain

@@ -26,7 +26,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Reads a partition's {@link ChangeLog} in slices, for an element that has come to match a search since a timestamp.
+ * Reads a partition's {@link UndoLog} in slices, for an element that has come to match a search since a timestamp.
  *
  * <p>A vertex is tested whole after each change that may complete a match. Commits apply out of order, so that includes a change
  * at or below the timestamp that was applied after a later one.

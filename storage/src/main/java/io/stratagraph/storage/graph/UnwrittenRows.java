@@ -7,7 +7,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest value of each long vertex row that the state store lacks. The {@link ChangeLog} holds an empty value after a
+ * The newest value of each long vertex row that the state store lacks. The {@link UndoLog} holds an empty value after a
  * change of such a row, and only the {@linkplain RowDelta#extractOldFields overwritten fields} before it. Repeated writes
  * therefore retain one copy of the row together.
  */

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The keys and values of one partition at any recent timestamp, from three layers: the {@link UnitCache}, the {@link
- * ChangeLog} and the state store, which holds only newest values.
+ * UndoLog} and the state store, which holds only newest values.
  *
  * <p>Invariants: the state store has every change below {@link #writtenAddress}, and perhaps later ones; replaying the
  * log from that address on top of it gives the newest state, since replay is idempotent. A cached unit is always the
@@ -58,7 +58,7 @@ final class VersionedStore {
 
     private final KeyLayout layout;
     private final UnitCache cache;
-    private final ChangeLog log = new ChangeLog();
+    private final UndoLog log = new UndoLog();
     private final HistoryFilter historyFilter = new HistoryFilter(log);
     private final HotLists hotLists = new HotLists(log);
 
@@ -95,7 +95,7 @@ final class VersionedStore {
         } else if (layout.isVertexKey(key)) {
             writeRow(key, timestamp, before, after, delta);
         } else {
-            log.append(layout.getBucket(key), ChangeLog.NO_LABEL_SLOT, timestamp, key, before, after, null);
+            log.append(layout.getBucket(key), UndoLog.NO_LABEL_SLOT, timestamp, key, before, after, null);
             if (layout.getSpaceOrdinal(key) == KeySpace.CLAIM.ordinal()) {
                 cache.updateValue(key, Slice.emptyIfNull(after));
                 loads.applyWrite(UnitKind.VALUE, Slice.of(key), key, after);
@@ -108,7 +108,7 @@ final class VersionedStore {
         int bucket = layout.getBucket(key);
         log.append(
                 bucket,
-                ChangeLog.NO_LABEL_SLOT,
+                UndoLog.NO_LABEL_SLOT,
                 timestamp,
                 key,
                 before != null && delta != null && UnwrittenRows.isLong(before)
@@ -261,12 +261,12 @@ final class VersionedStore {
         return log.findNewestChangeFrom(layout.getBucket(range.fromKey()), address, range) != null;
     }
 
-    /** See {@link ChangeLog#findStartAddress}. The result is not retained either if {@code timestamp} is below the history floor. */
+    /** See {@link UndoLog#findStartAddress}. The result is not retained either if {@code timestamp} is below the history floor. */
     long findHistoryStart(long timestamp) {
         return isReadable(timestamp) ? log.findStartAddress(timestamp) : 0;
     }
 
-    /** See {@link ChangeLog#readChunk}. */
+    /** See {@link UndoLog#readChunk}. */
     long readChunk(long fromAddress, List<Change> changes) {
         return log.readChunk(fromAddress, changes);
     }
@@ -531,7 +531,7 @@ final class VersionedStore {
         return labels.length > 0 || log.visitChangesAfter(bucket, timestamp, KeyRange.ofPrefix(unitKey), visitor);
     }
 
-    /** The caller must call {@link ChangeLog#releaseCopy}. */
+    /** The caller must call {@link UndoLog#releaseCopy}. */
     private StoreView openView(KeyValueReader reader, KeyRange range, long timestamp) {
         ChangeChains chains = log.copyChains(layout.getBucket(range.fromKey()), layout.getBucket(range.toKey()));
         return new StoreView(reader, layout, chains, writtenAddress, unwrittenRows.copyRange(range), timestamp);

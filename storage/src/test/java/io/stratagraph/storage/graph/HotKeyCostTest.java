@@ -35,7 +35,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Counts the change log records that reads of one account visit while it has many commits above their snapshot. */
+/** Counts the undo log records that reads of one account visit while it has many commits above their snapshot. */
 class HotKeyCostTest {
     private static final ElementId ACCOUNT = ElementId.of(1);
     private static final AdjacencyQuery FIRST_LINKS =

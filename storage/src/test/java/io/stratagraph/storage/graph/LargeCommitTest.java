@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A commit with many mutations costs a bounded number of history bytes and change log steps for each. */
+/** A commit with many mutations costs a bounded number of history bytes and undo log steps for each. */
 class LargeCommitTest {
     private static final int COUNT = 5_000;
     private static final int MAX_STEPS_PER_MUTATION = 80;

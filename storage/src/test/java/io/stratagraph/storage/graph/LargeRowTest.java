@@ -26,7 +26,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 
-/** Rows that the change log holds only as deltas, and rows that the cache holds only as stubs. */
+/** Rows that the undo log holds only as deltas, and rows that the cache holds only as stubs. */
 class LargeRowTest {
     private static final ElementId ID = ElementId.of(1);
     private static final int ROW_BYTES = 1_000_000;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Records are packed into chunks, and collection only drops the oldest chunk. A record of an edge is also in the chain of
  * its {@linkplain KeyLayout#getLabelSlot label slot}, so that a read of one label passes no change of another.
  */
-final class ChangeLog extends ChangeChains {
+final class UndoLog extends ChangeChains {
     static final int NO_LABEL_SLOT = -1;
 
     private static final int CHUNK_LENGTH = 1 << CHUNK_BITS;
@@ -64,7 +64,7 @@ final class ChangeLog extends ChangeChains {
     /** The unreleased results of {@link #copyChains}. An array that is collected meanwhile is not reused. */
     private int copyCount;
 
-    ChangeLog() {
+    UndoLog() {
         super(new long[KeyLayout.BUCKET_COUNT * 2], 0);
     }
 
