@@ -1,115 +1,44 @@
 package io.stratagraph.storage.partition.state;
 
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.runtime.KeyValueStore;
-import io.stratagraph.runtime.WriteBatch;
-import io.stratagraph.storage.graph.GraphEngine;
-import io.stratagraph.storage.partition.state.IntentSegments.Segment;
-import java.util.ArrayList;
+import io.stratagraph.storage.partition.state.PartitionKeys.Section;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The intent records of a partition, at dense positions from 1 that are the same on every replica.
- *
- * <p>The state store holds them as {@link IntentSegments segments}. Those that are not completely written, and a few before
- * them, are also in memory, so an index replica that keeps up causes no read. Only the last two are objects, because a young
- * collection pauses the node for as long as it copies live objects.
+ * The intent records of a partition. Only those of the last two segments are objects, because a young collection pauses the node
+ * for as long as it copies live objects.
  */
-public final class IntentLog {
-    public static final int CHUNK_SIZE = IntentSegments.CHUNK_SIZE;
+public final class IntentLog extends SequencedLog<IntentRecord> {
+    static final Codec<List<IntentRecord>> SEGMENT_CODEC = Codecs.forList(Codecs.forType(IntentRecord.class));
 
-    /** A segment ends with the record that takes it to this size. */
-    private static final int FULL_SEGMENT_BYTES = 128 << 10;
+    private static final RecordFormat<IntentRecord> FORMAT = new RecordFormat<>(
+            "intent",
+            Section.INTENTS,
+            SEGMENT_CODEC,
+            new IntentRecord(0, ElementId.of(0), new byte[0], false, 0),
+            IntentRecord::estimateByteCount,
+            records -> {
+                PackedIntents packed = PackedIntents.packRecords(records);
+                return new RecordFormat.Packed<>(packed.getByteCount(), packed::listRecords);
+            });
 
-    /** The segments of a write-back beyond this size go to the store in batches of their own. */
-    private static final int MAX_BATCH_BYTES = 2 << 20;
-
-    private static final int MAX_CACHED_SEGMENT_COUNT = 4;
-    private static final int MAX_CACHED_BYTES = 1 << 20;
-
-    /** The records after position {@code start}, through {@code end}. */
-    private record EncodedSegment(long start, long end, PackedIntents records) {}
-
-    private final IntentSegments stored;
     private final long maxRecordCount;
     private long bytesSinceTrim;
 
-    /** The full segments in memory, without a gap between them or before {@link #partialSegment}. */
-    private final List<EncodedSegment> fullSegments = new ArrayList<>();
-
-    /** The records of the last of {@link #fullSegments}. */
-    private List<IntentRecord> lastFullRecords = List.of();
-
-    private Segment partialSegment;
-
-    /** Below {@link #FULL_SEGMENT_BYTES}. */
-    private long partialBytes;
-
-    /** {@code capturedEnd <= getEnd()}: the end at the last {@link #captureChanges}. */
-    private long capturedEnd;
-
-    /** The memory of the full segments that were added since the last {@link #captureChanges}, and of those that it is writing. */
-    private long uncapturedBytes;
-
-    private long capturedBytes;
-
-    /** {@code trimmedPosition <= getEnd()}. Records through it are no longer served. */
-    private long trimmedPosition;
-
-    /** The trimmed position at the last {@link #captureChanges}. The store has the content of no record through it. */
-    private long capturedTrimmedPosition;
-
-    /** No chunk above this number has several segments. */
-    private long lastSplitChunk;
-
-    /** The stored segment within which the last read ended, if any, so that the next read does not decode it again. */
-    private @Nullable Segment openSegment;
-
     IntentLog(PartitionKeys keys, KeyValueStore store, long maxRecordCount, long trimmedPosition, long end) {
-        this.stored = new IntentSegments(keys, store);
+        super(FORMAT, keys, store, trimmedPosition, end);
         this.maxRecordCount = maxRecordCount;
-        this.trimmedPosition = trimmedPosition;
-        this.capturedTrimmedPosition = trimmedPosition;
-        this.lastSplitChunk = end / CHUNK_SIZE;
-        this.capturedEnd = end;
-        this.partialSegment = new Segment(end, new ArrayList<>());
-        if (end % CHUNK_SIZE != 0 && stored.findSegment(end - 1) == null) {
-            throw stored.createMissingRecordError(end, trimmedPosition);
-        }
-        stored.deleteAfter(end);
     }
 
-    /** Returns the position of the last record, or 0. */
-    public long getEnd() {
-        return partialSegment.getEnd();
-    }
-
-    public long getTrimmedPosition() {
-        return trimmedPosition;
-    }
-
-    long getUnwrittenBytes() {
-        return uncapturedBytes + capturedBytes;
-    }
-
+    @Override
     void append(IntentRecord record) {
-        if (partialSegment.records().isEmpty() && getEnd() % CHUNK_SIZE != 0) {
-            lastSplitChunk = getEnd() / CHUNK_SIZE;
-        }
-        partialSegment.records().add(record);
-        partialBytes += record.estimateByteCount();
+        super.append(record);
         bytesSinceTrim += record.estimateByteCount();
-        if (getEnd() % CHUNK_SIZE == 0 || partialBytes >= FULL_SEGMENT_BYTES) {
-            fullSegments.add(encodePartialSegment());
-            uncapturedBytes += fullSegments.getLast().records.getByteCount();
-            lastFullRecords = partialSegment.records();
-            partialSegment = new Segment(getEnd(), new ArrayList<>());
-            partialBytes = 0;
-        }
-        trimmedPosition = Math.max(trimmedPosition, getEnd() - maxRecordCount);
+        super.trim(getEnd() - maxRecordCount);
     }
 
     /** Returns about the size of the records that were appended since the log was loaded or last trimmed. */
@@ -117,151 +46,9 @@ public final class IntentLog {
         return bytesSinceTrim;
     }
 
+    @Override
     void trim(long position) {
         bytesSinceTrim = 0;
-        trimmedPosition = Math.clamp(position, trimmedPosition, getEnd());
-    }
-
-    /** Returns whether {@link #readAfter} accepts {@code position}. */
-    public boolean isInMemory(long position) {
-        return position >= getMemoryStart();
-    }
-
-    /** Returns the records that follow {@code position}, through the one with which they reach {@code maxByteCount}. */
-    public List<IntentRecord> readAfter(long position, int maxByteCount) {
-        List<IntentRecord> records = new ArrayList<>();
-        copyFromMemory(position, maxByteCount, records);
-        return records;
-    }
-
-    /**
-     * Like {@link #readAfter}, for a {@code position} that is not {@linkplain #isInMemory in memory} and at least the trimmed
-     * position. The result is empty if that position is trimmed meanwhile.
-     */
-    public CompletableFuture<List<IntentRecord>> loadAfter(long position, int maxByteCount, GraphEngine engine) {
-        record Page(
-                List<IntentRecord> records,
-                long remainingBytes,
-                @Nullable Segment lastSegment) {}
-        long storedEnd = getMemoryStart();
-        Segment known = openSegment;
-        return engine.readStateStore(() -> {
-                    List<IntentRecord> records = new ArrayList<>();
-                    long remainingBytes = maxByteCount;
-                    Segment segment;
-                    do {
-                        long next = position + records.size();
-                        segment = known != null && known.hasRecordAfter(next) ? known : stored.findSegment(next);
-                        if (segment != null) {
-                            remainingBytes = segment.copyRecords(next, remainingBytes, records);
-                        }
-                    } while (segment != null && remainingBytes > 0 && position + records.size() < storedEnd);
-                    return new Page(records, remainingBytes, segment);
-                })
-                .thenApply(page -> {
-                    if (position < trimmedPosition) {
-                        return List.of();
-                    }
-                    long end = position + page.records.size();
-                    if (page.lastSegment == null) {
-                        throw stored.createMissingRecordError(end + 1, trimmedPosition);
-                    }
-                    openSegment = page.lastSegment.hasRecordAfter(end) ? page.lastSegment : null;
-                    if (isInMemory(end)) {
-                        copyFromMemory(end, page.remainingBytes, page.records);
-                    }
-                    return page.records;
-                });
-    }
-
-    private long getMemoryStart() {
-        return fullSegments.isEmpty() ? partialSegment.start() : fullSegments.getFirst().start;
-    }
-
-    private void copyFromMemory(long position, long maxByteCount, List<IntentRecord> target) {
-        long remainingBytes = maxByteCount;
-        for (int index = countSegmentsThrough(position); index < fullSegments.size() && remainingBytes > 0; index++) {
-            EncodedSegment encoded = fullSegments.get(index);
-            List<IntentRecord> records =
-                    index == fullSegments.size() - 1 ? lastFullRecords : encoded.records.listRecords();
-            remainingBytes = new Segment(encoded.start, records).copyRecords(position, remainingBytes, target);
-        }
-        partialSegment.copyRecords(position, remainingBytes, target);
-    }
-
-    /** Returns the number of {@link #fullSegments} that end at or before {@code position}. */
-    private int countSegmentsThrough(long position) {
-        int count = fullSegments.size();
-        while (count > 0 && fullSegments.get(count - 1).end > position) {
-            count--;
-        }
-        return count;
-    }
-
-    private EncodedSegment encodePartialSegment() {
-        return new EncodedSegment(
-                partialSegment.start(), getEnd(), PackedIntents.packRecords(partialSegment.records()));
-    }
-
-    /**
-     * Captures the changes since the last call, whose own changes must have been written. The returned action may run
-     * on another thread. It may itself write segments that start after the stored end of the log, which only the header in its
-     * batch publishes.
-     */
-    Consumer<WriteBatch> captureChanges() {
-        long firstDeletedChunk = capturedTrimmedPosition / CHUNK_SIZE;
-        long firstKeptChunk = trimmedPosition / CHUNK_SIZE;
-        boolean mayBeSplit = firstDeletedChunk <= lastSplitChunk;
-        int unchangedCount = countSegmentsThrough(Math.max(capturedEnd, firstKeptChunk * CHUNK_SIZE));
-        List<EncodedSegment> changed = new ArrayList<>(fullSegments.subList(unchangedCount, fullSegments.size()));
-        if (capturedEnd < getEnd() && !partialSegment.records().isEmpty()) {
-            changed.add(encodePartialSegment());
-        }
-        long erasedEnd = trimmedPosition;
-        boolean wasTrimmed = trimmedPosition > capturedTrimmedPosition;
-        capturedTrimmedPosition = trimmedPosition;
-        capturedEnd = getEnd();
-        capturedBytes = uncapturedBytes;
-        uncapturedBytes = 0;
-        return batch -> {
-            stored.deleteChunks(firstDeletedChunk, firstKeptChunk, mayBeSplit, batch);
-            if (wasTrimmed) {
-                stored.eraseRecords(erasedEnd, batch);
-            }
-            long maxByteCount = batch.getByteCount() + MAX_BATCH_BYTES;
-            WriteBatch overflow = new WriteBatch();
-            for (EncodedSegment segment : changed) {
-                stored.putSegment(
-                        new Segment(segment.start, segment.records.listRecords()),
-                        erasedEnd,
-                        batch.getByteCount() < maxByteCount ? batch : overflow);
-                if (overflow.getByteCount() >= MAX_BATCH_BYTES) {
-                    stored.store().write(overflow);
-                    overflow = new WriteBatch();
-                }
-            }
-            if (!overflow.isEmpty()) {
-                stored.store().write(overflow);
-            }
-        };
-    }
-
-    /** Evicts all but the last few of the full segments, now that the captured changes are written. */
-    void markWritten() {
-        capturedBytes = 0;
-        int writtenCount = countSegmentsThrough(capturedEnd);
-        int evictedCount = writtenCount;
-        long cachedBytes = 0;
-        while (evictedCount > Math.max(0, writtenCount - MAX_CACHED_SEGMENT_COUNT)) {
-            cachedBytes += fullSegments.get(evictedCount - 1).records.getByteCount();
-            if (cachedBytes > MAX_CACHED_BYTES) {
-                break;
-            }
-            evictedCount--;
-        }
-        fullSegments.subList(0, evictedCount).clear();
-        if (fullSegments.isEmpty()) {
-            lastFullRecords = List.of();
-        }
+        super.trim(position);
     }
 }

@@ -43,7 +43,7 @@ class IntentLogTest {
             if (random.nextBoolean()) {
                 writeChanges();
                 assertThat(listStoredValues().stream()
-                                .map(IntentSegments.CODEC::fromBytes)
+                                .map(IntentLog.SEGMENT_CODEC::fromBytes)
                                 .flatMap(List::stream))
                         .noneMatch(record -> record.timestamp() > 0 && record.timestamp() <= log.getTrimmedPosition());
                 log = random.nextInt(8) == 0 ? openLog(log.getTrimmedPosition(), log.getEnd()) : log;
@@ -69,6 +69,18 @@ class IntentLogTest {
         assertThat(log.isInMemory(log.getEnd() - 5)).isTrue();
         assertThat(log.isInMemory(log.getEnd() - 25)).isFalse();
         assertThat(listStoredValues()).allMatch(value -> value.length < 200_000);
+    }
+
+    @Test
+    void deletesALongRangeOfChunksAndKeepsTheRest() {
+        appendRecords(3000 * IntentLog.CHUNK_SIZE + 10, SMALL_KEY);
+        writeChanges();
+        log.trim(log.getEnd() - 300);
+        writeChanges();
+        log = openLog(log.getTrimmedPosition(), log.getEnd());
+
+        assertThat(listStoredValues()).hasSize(3);
+        assertThat(readToEnd(log.getTrimmedPosition(), 1000)).hasSize(300).endsWith(log.getEnd());
     }
 
     @Test

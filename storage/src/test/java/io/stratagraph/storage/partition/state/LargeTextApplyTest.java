@@ -65,8 +65,8 @@ class LargeTextApplyTest {
             List<IntentRecord> page = simulation.await(state.getIntentLog().loadAfter(position, 1 << 20, engine));
             assertThat(page).isNotEmpty();
             assertThat(Arrays.mismatch(
-                            IntentSegments.CODEC.toBytes(page),
-                            IntentSegments.CODEC.toBytes(expected.subList(position, position + page.size()))))
+                            IntentLog.SEGMENT_CODEC.toBytes(page),
+                            IntentLog.SEGMENT_CODEC.toBytes(expected.subList(position, position + page.size()))))
                     .isNegative();
             position += page.size();
         }
