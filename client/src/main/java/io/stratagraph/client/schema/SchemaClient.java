@@ -50,13 +50,16 @@ public final class SchemaClient {
 
     /**
      * Adds the entries of {@code spec} for a command that is repeated to restart nodes. Its file may be older than the schema, so
-     * its expiry rules, which delete data, apply only to a cluster that never had a schema.
+     * its expiry rules, which delete data, apply only to a cluster that never had a schema. Nor does it change the retention of a change feed.
      */
     public void applyAtStart(SchemaSpec spec, Consumer<String> progressListener) {
         SchemaReport current = show();
         boolean isFirstSchema = current.version() == Schema.EMPTY.version();
         apply(
-                        isFirstSchema ? spec : new SchemaSpec(spec.indexes(), spec.edgeOrders()),
+                        isFirstSchema
+                                ? spec
+                                : new SchemaSpec(spec.indexes(), spec.edgeOrders())
+                                        .withFeed(current.changeFeed() == null ? spec.feed() : null),
                         ApplyOptions.KEEP_EXISTING,
                         progressListener)
                 .added()

@@ -3,8 +3,10 @@ package io.stratagraph.client.schema;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.stratagraph.model.CommandException;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.schema.DurationText;
 import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.model.schema.ExpiryRule;
+import io.stratagraph.model.schema.FeedConfig;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.SchemaSpec;
@@ -34,6 +36,8 @@ public final class SchemaFile {
     private static final String INDEXES = "indexes";
     private static final String EDGE_ORDER = "edge_order";
     private static final String EXPIRY = "expiry";
+    private static final String CHANGE_FEED = "change_feed";
+    private static final String RETENTION = "retention";
     private static final String ELEMENT = "element";
     private static final String AFTER = "after";
     private static final String LABEL = "label";
@@ -84,11 +88,12 @@ public final class SchemaFile {
                 throw StratagraphException.invalidRequest(
                         "the file is empty; to drop all indexes, write 'indexes: []'");
             }
-            Map<?, ?> root = checkKeys(document, "the top level", List.of(INDEXES, EDGE_ORDER, EXPIRY));
+            Map<?, ?> root = checkKeys(document, "the top level", List.of(INDEXES, EDGE_ORDER, EXPIRY, CHANGE_FEED));
             return new SchemaSpec(
                     parseList(root, INDEXES, SchemaFile::parseIndex),
                     parseList(root, EDGE_ORDER, SchemaFile::parseEdgeOrder),
-                    parseList(root, EXPIRY, SchemaFile::parseExpiryRule));
+                    parseList(root, EXPIRY, SchemaFile::parseExpiryRule),
+                    parseFeed(root));
         } catch (MarkedYAMLException e) {
             String line =
                     e.getProblemMark() == null ? "" : ":" + (e.getProblemMark().getLine() + 1);
@@ -123,6 +128,10 @@ public final class SchemaFile {
         for (SchemaReport.Expiry rule : schema.expiry()) {
             text.append("  - {element: %s, label: %s, property: %s, after: %s}\n"
                     .formatted(rule.element(), quoteName(rule.label()), quoteName(rule.property()), rule.after()));
+        }
+        if (schema.changeFeed() != null) {
+            text.append("%s: {%s: %s}\n"
+                    .formatted(CHANGE_FEED, RETENTION, schema.changeFeed().retention()));
         }
         for (String notice : schema.notices()) {
             text.append("# ")
@@ -192,13 +201,26 @@ public final class SchemaFile {
                 .findFirst()
                 .orElseThrow(() -> StratagraphException.invalidRequest(
                         "%s has element='%s'; expected vertex or edge".formatted(location, elementName)));
-        String after = entry.get(AFTER) instanceof String text ? text : describeValue(entry.get(AFTER));
-        long afterSeconds = ExpiryRule.parseSeconds(after)
-                .orElseThrow(() -> StratagraphException.invalidRequest(
-                        "%s has after='%s'; expected a whole number and the unit s, m, h or d, such as 90d"
-                                .formatted(location, after)));
+        long afterSeconds = getSeconds(entry, AFTER, location);
         return new ExpiryRule(
                 element, getName(entry, LABEL, location), getName(entry, PROPERTY, location), afterSeconds);
+    }
+
+    private static @Nullable FeedConfig parseFeed(Map<?, ?> root) {
+        if (!root.containsKey(CHANGE_FEED)) {
+            return null;
+        }
+        String location = "'%s'".formatted(CHANGE_FEED);
+        return new FeedConfig(
+                getSeconds(checkKeys(root.get(CHANGE_FEED), location, List.of(RETENTION)), RETENTION, location));
+    }
+
+    private static long getSeconds(Map<?, ?> entry, String key, String location) {
+        String duration = entry.get(key) instanceof String text ? text : describeValue(entry.get(key));
+        return DurationText.parseSeconds(duration)
+                .orElseThrow(() -> StratagraphException.invalidRequest(
+                        "%s has %s='%s'; expected a whole number and the unit s, m, h or d, such as 90d"
+                                .formatted(location, key, duration)));
     }
 
     private static IndexType parseType(String name, String location) {
@@ -234,7 +256,7 @@ public final class SchemaFile {
     }
 
     /** Returns {@code node} as a mapping. */
-    private static Map<?, ?> checkKeys(Object node, String location, List<String> allowedKeys) {
+    private static Map<?, ?> checkKeys(@Nullable Object node, String location, List<String> allowedKeys) {
         if (!(node instanceof Map<?, ?> mapping)) {
             throw StratagraphException.invalidRequest(
                     "%s must be a mapping with the keys %s".formatted(location, allowedKeys));

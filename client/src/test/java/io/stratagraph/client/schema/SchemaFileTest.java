@@ -6,9 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stratagraph.model.CommandException;
 import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.model.schema.ExpiryRule;
+import io.stratagraph.model.schema.FeedConfig;
 import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.model.schema.Schema;
 import io.stratagraph.model.schema.SchemaSpec;
+import io.stratagraph.protocol.admin.Json;
 import io.stratagraph.protocol.admin.SchemaReport;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,11 +46,46 @@ class SchemaFileTest {
                         new SchemaReport.Index("account", "phone", "string", true, "dropping")),
                 List.of(),
                 List.of(),
+                null,
                 List.of()));
 
         assertThat(text).contains("# building", "# dropping");
         assertThat(SchemaFile.parse(text, "schema.yaml").indexes())
                 .containsExactly(new SchemaSpec.Index("account", "email", IndexType.STRING, true));
+    }
+
+    @Test
+    void readsAndShowsTheChangeFeed() {
+        SchemaSpec spec = SchemaFile.parse("change_feed: {retention: 90m}", "schema.yaml");
+        String shown = SchemaFile.format(SchemaReport.of(spec.applyTo(Schema.EMPTY), List.of()));
+
+        assertThat(spec.feed()).isEqualTo(new FeedConfig(5400));
+        assertThat(SchemaFile.parse(shown, "schema.yaml")).isEqualTo(spec);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "true",
+                "{}",
+                "{retention: 0s}",
+                "{retention: 24}",
+                "{retention: 1h, size: 2}",
+                "{retention: 99999d}"
+            })
+    void refusesAMalformedChangeFeed(String value) {
+        assertThatThrownBy(() -> SchemaFile.parse("change_feed: " + value, "schema.yaml"))
+                .hasMessageContainingAll("schema.yaml", "retention");
+    }
+
+    @Test
+    void sendsTheChangeFeedOnlyIfItIsOn() throws IOException {
+        SchemaSpec spec = SchemaFile.parse("change_feed: {retention: 1h}", "schema.yaml");
+
+        assertThat(Json.MAPPER.readValue(Json.toBytes(spec), SchemaSpec.class)).isEqualTo(spec);
+        assertThat(new String(Json.toBytes(spec.withFeed(null)), StandardCharsets.UTF_8))
+                .doesNotContain("feed");
     }
 
     @Test
@@ -125,6 +165,7 @@ class SchemaFileTest {
                 List.of(
                         new SchemaReport.Expiry("edge", name, name, "90d"),
                         new SchemaReport.Expiry("vertex", name, name, "61m")),
+                null,
                 List.of(name, "a\nindexes: []\u2028b: c\u0085d: \uFFFF"));
 
         assertThat(SchemaFile.parse(SchemaFile.format(report), "schema.yaml"))

@@ -10,23 +10,26 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The indexes, edge orders and expiry rules of a cluster.
+ * The indexes, edge orders, expiry rules and change feed of a cluster.
  *
  * @param version grows by one with each change
  * @param nextIndexId above the id of every index that ever existed
+ * @param feed null while the change feed is off
  */
 public record Schema(
         long version,
         int nextIndexId,
         List<IndexDefinition> indexes,
         List<EdgeOrder> edgeOrders,
-        List<ExpiryRule> expiryRules) {
+        List<ExpiryRule> expiryRules,
+        @Nullable FeedConfig feed) {
     public static final Schema EMPTY = new Schema(0, 0, List.of(), List.of());
 
-    /** Release 0.1.0 stored a schema within other records, so a flag in its own layout says that expiry rules follow. */
+    /** Release 0.1.0 stored a schema within other records, so flags in its own layout say that expiry rules and a feed follow. */
     public static final Codec<Schema> CODEC = Codec.of(Schema::writeSchema, Schema::readSchema);
 
     private static final int HAS_EXPIRY_RULES = 1 << 30;
+    private static final int HAS_FEED = 1 << 29;
     private static final Codec<Format1> FORMAT_1_CODEC = Codecs.forType(Format1.class);
     private static final Codec<List<ExpiryRule>> RULES_CODEC = Codecs.forList(Codecs.forType(ExpiryRule.class));
 
@@ -37,6 +40,16 @@ public record Schema(
     /** Creates a schema without expiry rules. */
     public Schema(long version, int nextIndexId, List<IndexDefinition> indexes, List<EdgeOrder> edgeOrders) {
         this(version, nextIndexId, indexes, edgeOrders, List.of());
+    }
+
+    /** Creates a schema without a change feed. */
+    public Schema(
+            long version,
+            int nextIndexId,
+            List<IndexDefinition> indexes,
+            List<EdgeOrder> edgeOrders,
+            List<ExpiryRule> expiryRules) {
+        this(version, nextIndexId, indexes, edgeOrders, expiryRules, null);
     }
 
     public List<ExpiryRule> findExpiryRules(ExpiryRule.Element element) {
@@ -88,7 +101,8 @@ public record Schema(
                 nextIndexId,
                 indexes.stream().filter(index -> !index.isDropping()).toList(),
                 edgeOrders,
-                expiryRules);
+                expiryRules,
+                feed);
     }
 
     /**
@@ -102,7 +116,7 @@ public record Schema(
                 allIndexes.add(index.withReadyTimestamp(IndexDefinition.DROPPING));
             }
         }
-        return new Schema(version, nextIndexId, allIndexes, edgeOrders, expiryRules);
+        return new Schema(version, nextIndexId, allIndexes, edgeOrders, expiryRules, feed);
     }
 
     /**
@@ -127,7 +141,9 @@ public record Schema(
                 upgraded.add(index.withCurrentKeyFormat());
             }
         }
-        return upgraded.equals(indexes) ? this : new Schema(version + 1, newId, upgraded, edgeOrders, expiryRules);
+        return upgraded.equals(indexes)
+                ? this
+                : new Schema(version + 1, newId, upgraded, edgeOrders, expiryRules, feed);
     }
 
     /** Returns whether {@code index} is being built to replace a ready index that differs only in its key format. */
@@ -148,7 +164,8 @@ public record Schema(
                         .filter(index -> !isRebuild(index) && !isReplacedByRebuild(index))
                         .toList(),
                 edgeOrders,
-                expiryRules);
+                expiryRules,
+                feed);
     }
 
     private boolean isReplacedByRebuild(IndexDefinition index) {
@@ -161,15 +178,18 @@ public record Schema(
 
     /** Returns the successor of this schema that has {@code newIndexes}. */
     public Schema withIndexes(List<IndexDefinition> newIndexes) {
-        return new Schema(version + 1, nextIndexId, newIndexes, edgeOrders, expiryRules);
+        return new Schema(version + 1, nextIndexId, newIndexes, edgeOrders, expiryRules, feed);
     }
 
     private static void writeSchema(ByteWriter writer, Schema schema) {
-        int flag = schema.expiryRules.isEmpty() ? 0 : HAS_EXPIRY_RULES;
+        int flags = (schema.expiryRules.isEmpty() ? 0 : HAS_EXPIRY_RULES) | (schema.feed == null ? 0 : HAS_FEED);
         FORMAT_1_CODEC.encode(
-                writer, new Format1(schema.version, schema.nextIndexId | flag, schema.indexes, schema.edgeOrders));
-        if (flag != 0) {
+                writer, new Format1(schema.version, schema.nextIndexId | flags, schema.indexes, schema.edgeOrders));
+        if (!schema.expiryRules.isEmpty()) {
             RULES_CODEC.encode(writer, schema.expiryRules);
+        }
+        if (schema.feed != null) {
+            writer.writeVarLong(schema.feed.retentionSeconds());
         }
     }
 
@@ -177,9 +197,10 @@ public record Schema(
         Format1 stored = FORMAT_1_CODEC.decode(reader);
         return new Schema(
                 stored.version,
-                stored.nextIndexIdAndFlag & ~HAS_EXPIRY_RULES,
+                stored.nextIndexIdAndFlag & ~(HAS_EXPIRY_RULES | HAS_FEED),
                 stored.indexes,
                 stored.edgeOrders,
-                (stored.nextIndexIdAndFlag & HAS_EXPIRY_RULES) == 0 ? List.of() : RULES_CODEC.decode(reader));
+                (stored.nextIndexIdAndFlag & HAS_EXPIRY_RULES) == 0 ? List.of() : RULES_CODEC.decode(reader),
+                (stored.nextIndexIdAndFlag & HAS_FEED) == 0 ? null : new FeedConfig(reader.readVarLong()));
     }
 }

@@ -2,16 +2,44 @@ package io.stratagraph.model.schema;
 
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.UnicodeText;
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.codec.typed.Codecs;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The schema that an operator asks for: the content of a schema file. */
-public record SchemaSpec(List<Index> indexes, List<EdgeOrder> edgeOrders, List<ExpiryRule> expiryRules) {
+public record SchemaSpec(
+        List<Index> indexes,
+        List<EdgeOrder> edgeOrders,
+        List<ExpiryRule> expiryRules,
+        @Nullable FeedConfig feed) {
     public static final int MAX_INDEX_COUNT = 256;
     public static final int MAX_EXPIRY_RULE_COUNT = 256;
+
+    private static final Codec<Entries> ENTRIES_CODEC = Codecs.forType(Entries.class);
+
+    /** Release 0.3.0 encoded only the entries, so a specification without a feed must end its message. */
+    public static final Codec<SchemaSpec> CODEC = Codec.of(
+            (writer, spec) -> {
+                ENTRIES_CODEC.encode(writer, new Entries(spec.indexes, spec.edgeOrders, spec.expiryRules));
+                if (spec.feed != null) {
+                    writer.writeVarLong(spec.feed.retentionSeconds());
+                }
+            },
+            reader -> {
+                Entries entries = ENTRIES_CODEC.decode(reader);
+                return new SchemaSpec(
+                        entries.indexes,
+                        entries.edgeOrders,
+                        entries.expiryRules,
+                        reader.hasRemaining() ? new FeedConfig(reader.readVarLong()) : null);
+            });
+
+    private record Entries(List<Index> indexes, List<EdgeOrder> edgeOrders, List<ExpiryRule> expiryRules) {}
 
     /** An index without the id and state that the cluster gives it. */
     public record Index(String label, String property, IndexType type, boolean unique) {
@@ -27,6 +55,11 @@ public record SchemaSpec(List<Index> indexes, List<EdgeOrder> edgeOrders, List<E
     /** Creates a specification without expiry rules. */
     public SchemaSpec(List<Index> indexes, List<EdgeOrder> edgeOrders) {
         this(indexes, edgeOrders, List.of());
+    }
+
+    /** Creates a specification without a change feed. */
+    public SchemaSpec(List<Index> indexes, List<EdgeOrder> edgeOrders, List<ExpiryRule> expiryRules) {
+        this(indexes, edgeOrders, expiryRules, null);
     }
 
     public SchemaSpec {
@@ -56,6 +89,10 @@ public record SchemaSpec(List<Index> indexes, List<EdgeOrder> edgeOrders, List<E
         }
     }
 
+    public SchemaSpec withFeed(@Nullable FeedConfig newFeed) {
+        return new SchemaSpec(indexes, edgeOrders, expiryRules, newFeed);
+    }
+
     /** Returns this specification plus the entries of {@code schema} that it does not replace. */
     public SchemaSpec addExisting(Schema schema) {
         List<Index> allIndexes = new ArrayList<>(indexes);
@@ -75,7 +112,7 @@ public record SchemaSpec(List<Index> indexes, List<EdgeOrder> edgeOrders, List<E
         schema.expiryRules().stream()
                 .filter(existing -> expiryRules.stream().noneMatch(existing::hasSameScope))
                 .forEach(allRules::add);
-        return new SchemaSpec(allIndexes, allOrders, allRules);
+        return new SchemaSpec(allIndexes, allOrders, allRules, feed == null ? schema.feed() : feed);
     }
 
     /**
@@ -93,8 +130,11 @@ public record SchemaSpec(List<Index> indexes, List<EdgeOrder> edgeOrders, List<E
         }
         boolean unchanged = definitions.equals(schema.indexes())
                 && new HashSet<>(edgeOrders).equals(new HashSet<>(schema.edgeOrders()))
-                && new HashSet<>(expiryRules).equals(new HashSet<>(schema.expiryRules()));
-        return unchanged ? schema : new Schema(schema.version() + 1, nextIndexId, definitions, edgeOrders, expiryRules);
+                && new HashSet<>(expiryRules).equals(new HashSet<>(schema.expiryRules()))
+                && Objects.equals(feed, schema.feed());
+        return unchanged
+                ? schema
+                : new Schema(schema.version() + 1, nextIndexId, definitions, edgeOrders, expiryRules, feed);
     }
 
     private boolean isBeingReplaced(IndexDefinition existing) {

@@ -2,6 +2,7 @@ package io.stratagraph.protocol.admin;
 
 import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.model.schema.ExpiryRule;
+import io.stratagraph.model.schema.FeedConfig;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.Schema;
 import java.util.List;
@@ -35,6 +36,10 @@ public record SchemaChange(List<String> added, List<String> dropped, boolean nee
                 .formatted(rule.element().getName(), rule.label(), rule.property(), rule.formatAfter());
     }
 
+    public static String describeFeed(FeedConfig feed) {
+        return "change feed with retention " + feed.formatRetention();
+    }
+
     private static List<String> listDifference(List<String> entries, List<String> excluded) {
         return entries.stream().filter(entry -> !excluded.contains(entry)).toList();
     }
@@ -43,7 +48,8 @@ public record SchemaChange(List<String> added, List<String> dropped, boolean nee
         return Stream.of(
                         indexes.stream().map(SchemaChange::describeIndex),
                         schema.edgeOrders().stream().map(SchemaChange::describeEdgeOrder),
-                        schema.expiryRules().stream().map(SchemaChange::describeExpiryRule))
+                        schema.expiryRules().stream().map(SchemaChange::describeExpiryRule),
+                        Stream.ofNullable(schema.feed()).map(SchemaChange::describeFeed))
                 .flatMap(entries -> entries)
                 .toList();
     }

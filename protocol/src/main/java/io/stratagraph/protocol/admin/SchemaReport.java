@@ -1,14 +1,24 @@
 package io.stratagraph.protocol.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.model.schema.ExpiryRule;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.Schema;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The schema as an operator sees it, with the names of a schema file, and notices about its indexes. */
 public record SchemaReport(
-        long version, List<Index> indexes, List<EdgeOrder> edgeOrder, List<Expiry> expiry, List<String> notices) {
+        long version,
+        List<Index> indexes,
+        List<EdgeOrder> edgeOrder,
+        List<Expiry> expiry,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ChangeFeed changeFeed,
+        List<String> notices) {
+    /** The settings of a change feed that is on. */
+    public record ChangeFeed(String retention) {}
+
     /** An expiry rule. */
     public record Expiry(String element, String label, String property, String after) {
         public static Expiry of(ExpiryRule rule) {
@@ -38,6 +48,7 @@ public record SchemaReport(
                 schema.withoutRebuilds().indexes().stream().map(Index::of).toList(),
                 schema.edgeOrders(),
                 schema.expiryRules().stream().map(Expiry::of).toList(),
+                schema.feed() == null ? null : new ChangeFeed(schema.feed().formatRetention()),
                 notices);
     }
 }

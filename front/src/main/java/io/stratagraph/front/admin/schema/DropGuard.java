@@ -14,8 +14,8 @@ final class DropGuard {
     private DropGuard() {}
 
     /**
-     * Returns the entries of {@code schema} that {@code target} omits or makes non-unique, and the expiry rules that it
-     * shortens or moves to another property. With {@code keepExisting}, an index whose type changes counts too.
+     * Returns the entries of {@code schema} that {@code target} omits or makes non-unique, the expiry rules that it
+     * shortens or moves to another property, and a change feed that it shortens. With {@code keepExisting}, an index whose type changes counts too.
      */
     static List<String> listLostEntries(Schema schema, SchemaSpec target, boolean keepExisting) {
         return Stream.of(
@@ -30,7 +30,11 @@ final class DropGuard {
                         schema.expiryRules().stream()
                                 .filter(existing ->
                                         target.expiryRules().stream().noneMatch(rule -> preservesRule(rule, existing)))
-                                .map(SchemaChange::describeExpiryRule))
+                                .map(SchemaChange::describeExpiryRule),
+                        Stream.ofNullable(schema.feed())
+                                .filter(existing -> target.feed() == null
+                                        || target.feed().retentionSeconds() < existing.retentionSeconds())
+                                .map(SchemaChange::describeFeed))
                 .flatMap(entries -> entries)
                 .toList();
     }

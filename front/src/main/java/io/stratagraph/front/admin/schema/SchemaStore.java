@@ -42,6 +42,10 @@ public final class SchemaStore {
     CompletableFuture<SchemaChange> apply(SchemaSpec spec, ApplyOptions options, Runnable cancellationCheck) {
         return update(schema -> {
                     cancellationCheck.run();
+                    if (spec.feed() != null && !view.getMap().featureVersion().hasChangeFeed()) {
+                        throw StratagraphException.invalidRequest(
+                                "The change feed needs feature version 4; run `cluster upgrade finalize` first");
+                    }
                     Plan plan = planChange(schema, spec, options);
                     if (options.dryRun()) {
                         return schema;
