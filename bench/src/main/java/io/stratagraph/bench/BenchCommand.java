@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
         subcommands = {
             BenchLoadCommand.class,
             CacheRatioCommand.class,
+            CapacityCommand.class,
             BenchRunCommand.class,
             CheckRingsCommand.class,
             IsolationCommand.class,

@@ -54,7 +54,7 @@ final class CacheRatioCommand implements Callable<Integer> {
     @Option(names = "--duration", paramLabel = "SECONDS", description = "The measured interval at each rate.")
     private int durationSeconds = 12;
 
-    @Option(names = "--start-keys", paramLabel = "DISTRIBUTION", description = TrafficOptions.START_KEYS_DESCRIPTION)
+    @Option(names = "--start-keys", paramLabel = "DISTRIBUTION", description = GeneratorOptions.START_KEYS_DESCRIPTION)
     private StartKeys startKeys = StartKeys.ZIPF;
 
     @Option(

@@ -3,6 +3,7 @@ package io.stratagraph.bench;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stratagraph.bench.client.Servers;
 import io.stratagraph.bench.client.StockSender;
+import io.stratagraph.bench.cluster.TemporaryCluster;
 import io.stratagraph.bench.data.Dataset;
 import io.stratagraph.bench.data.DatasetSpec;
 import io.stratagraph.bench.data.IdFormat;
@@ -59,7 +60,7 @@ final class DemoCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         printLine("1. Starting 2 front servers, 3 storage nodes and 2 index nodes, one process each");
         DemoReport report;
-        try (TemporaryCluster cluster = new TemporaryCluster(basePort)) {
+        try (TemporaryCluster cluster = TemporaryCluster.startSmall(basePort)) {
             List<NodeAddress> endpoints = cluster.getEndpoints();
             AdminClient first = new AdminClient(endpoints.get(0));
             AdminClient second = new AdminClient(endpoints.get(1));

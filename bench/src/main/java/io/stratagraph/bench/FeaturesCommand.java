@@ -1,5 +1,6 @@
 package io.stratagraph.bench;
 
+import io.stratagraph.bench.cluster.TemporaryCluster;
 import io.stratagraph.bench.features.FeatureBenchmark;
 import io.stratagraph.bench.features.FeatureGraph;
 import io.stratagraph.bench.shapes.QueryShape;
@@ -54,7 +55,7 @@ final class FeaturesCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         List<FeatureGraph> graphs = sizes.stream().map(FeatureGraph::new).toList();
-        try (TemporaryCluster cluster = new TemporaryCluster(basePort)) {
+        try (TemporaryCluster cluster = TemporaryCluster.startSmall(basePort)) {
             NodeAddress endpoint = cluster.getEndpoints().getFirst();
             String schema = graphs.stream()
                     .map(FeatureGraph::describeIndexes)

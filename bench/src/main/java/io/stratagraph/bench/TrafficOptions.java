@@ -5,18 +5,14 @@ import static io.stratagraph.bench.OptionRanges.requireWithin;
 import io.stratagraph.bench.client.Servers;
 import io.stratagraph.bench.run.RunSettings;
 import io.stratagraph.bench.traffic.Category;
-import io.stratagraph.bench.traffic.StartKeys;
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** The options of every command that sends the fraud-check traffic. */
+/** The options of every command that sends the fraud-check traffic at a given rate. */
 @SuppressWarnings("NullAway.Init")
 final class TrafficOptions {
-    static final String START_KEYS_DESCRIPTION = "zipf or uniform: how traversals and searches choose their first key.";
-
     private static final int MAX_SECONDS = 24 * 3600;
 
     @Option(
@@ -32,53 +28,14 @@ final class TrafficOptions {
     @Option(names = "--warm-up", paramLabel = "SECONDS", description = "Traffic before the measured interval.")
     private int warmUpSeconds = 10;
 
-    @Option(names = "--seed", description = "The seed of the traffic. Each run on a graph sends new requests anyway.")
-    private long seed = 1;
-
-    @Option(names = "--start-keys", paramLabel = "DISTRIBUTION", description = START_KEYS_DESCRIPTION)
-    private StartKeys startKeys = StartKeys.ZIPF;
-
-    @Option(
-            names = "--hot-key-percent",
-            paramLabel = "PERCENT",
-            description = "Give this share of reads and writes to the most frequent keys, as in a much larger cluster.")
-    private int hotKeyPercent;
-
-    @Option(
-            names = "--latency-limit-ms",
-            paramLabel = "MS",
-            description = "One p99 limit in place of 20 for reads and 30 for writes.")
-    private @Nullable Integer latencyLimitMillis;
-
-    @Option(names = "--driver", description = "lean, or stock for TinkerPop's Java driver.")
-    private RunSettings.Driver driver = RunSettings.Driver.LEAN;
-
-    @Option(names = "--threads", paramLabel = "N", description = "Sending threads; 0 chooses by the rate.")
-    private int threadCount;
-
-    @Option(
-            names = "--connections",
-            paramLabel = "N",
-            description = "Connections per endpoint, at least one per thread.")
-    private int connectionsPerEndpoint = 8;
-
-    @Option(
-            names = "--timeout-ms",
-            paramLabel = "MS",
-            description = "When a request fails, counted from its intended send time.")
-    private int timeoutMillis = 5_000;
-
-    @Option(names = "--retries", paramLabel = "N", description = "Resends after a retryable error.")
-    private int maxRetryCount = 3;
-
-    @Option(names = "--final-checks", paramLabel = "N", description = "Answers to check exactly after the writes.")
-    private int finalCheckCount = 10_000;
-
     @Option(
             names = "--expired-before",
             paramLabel = "EPOCH_MS",
             description = "Accept that an expiry rule removes the generated payments before this time.")
     private long expiredBeforeMillis;
+
+    @Mixin
+    private GeneratorOptions generator;
 
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;
@@ -88,36 +45,22 @@ final class TrafficOptions {
     }
 
     int getLatencyLimitMillis(Category category) {
-        return latencyLimitMillis == null ? category.getLatencyLimitMillis() : latencyLimitMillis;
+        return generator.getLatencyLimitMillis(category);
     }
 
     /** Reports an option outside its range as a usage error. */
     RunSettings toSettings(Servers servers, int generatorIndex, int generatorCount, boolean recordsWindows) {
-        requireWithin(command, "--hot-key-percent", hotKeyPercent, 0, 100);
         requireWithin(command, "--rate", rate, 1, 100_000_000);
         requireWithin(command, "--duration", durationSeconds, 1, MAX_SECONDS);
         requireWithin(command, "--warm-up", warmUpSeconds, 0, MAX_SECONDS);
-        requireWithin(command, "--threads", threadCount, 0, 1024);
-        requireWithin(command, "--connections", connectionsPerEndpoint, 1, 1024);
-        requireWithin(command, "--timeout-ms", timeoutMillis, 1, 120_000);
-        requireWithin(command, "--retries", maxRetryCount, 0, 1000);
-        requireWithin(command, "--final-checks", finalCheckCount, 0, 10_000_000);
-        return new RunSettings(
+        generator.validateRanges();
+        return generator.toSettings(
                 servers,
-                driver,
-                seed,
                 warmUpSeconds,
                 durationSeconds,
                 generatorIndex,
                 generatorCount,
-                threadCount,
-                connectionsPerEndpoint,
-                Duration.ofMillis(timeoutMillis),
-                maxRetryCount,
-                finalCheckCount,
                 recordsWindows,
-                startKeys,
-                hotKeyPercent,
                 expiredBeforeMillis);
     }
 }

@@ -155,12 +155,7 @@ public final class CacheRatioBenchmark {
         // Less memory means smaller levels. Compacting into them once keeps that work out of the measured intervals.
         cluster.stop();
         startCluster(cluster, createSmallHeapOptions());
-        ClusterMonitor monitor = createMonitor(cluster);
-        for (int second = 0;
-                second < MAX_SETTLING_SECONDS && monitor.sumMetric("stratagraph_store_pending_compaction_bytes") > 0;
-                second++) {
-            Thread.sleep(Duration.ofSeconds(1));
-        }
+        createMonitor(cluster).waitUntilCompacted(Duration.ofSeconds(MAX_SETTLING_SECONDS));
         cluster.stop();
     }
 

@@ -9,11 +9,13 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /** Reads the {@code /metrics} page of every node of a Stratagraph cluster. */
 public final class ClusterMonitor implements ResourceMonitor {
@@ -53,6 +55,15 @@ public final class ClusterMonitor implements ResourceMonitor {
                 .sum();
     }
 
+    /** Waits until no node has a compaction pending, or for {@code timeout}. */
+    public void waitUntilCompacted(Duration timeout) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        while (sumMetric("stratagraph_store_pending_compaction_bytes") > 0
+                && System.nanoTime() - startNanos < timeout.toNanos()) {
+            Thread.sleep(Duration.ofSeconds(1));
+        }
+    }
+
     private CompletableFuture<String> fetchPage(StatusReport.Node node) {
         URI uri = URI.create("http://" + node.adminAddress() + "/metrics");
         return http.sendAsync(
@@ -84,6 +95,9 @@ public final class ClusterMonitor implements ResourceMonitor {
                 sampleNanos,
                 cpuSeconds,
                 totals.getOrDefault("stratagraph_front_key_reads_total", 0.0),
+                Arrays.stream(ServerEvent.values())
+                        .collect(Collectors.toMap(
+                                RunReport::getName, event -> totals.getOrDefault(event.getMetricName(), 0.0))),
                 totals.getOrDefault("process_resident_memory_bytes", 0.0),
                 totals.getOrDefault("stratagraph_data_directory_bytes", 0.0),
                 totals.getOrDefault("stratagraph_raft_elections_won_total", 0.0).longValue());

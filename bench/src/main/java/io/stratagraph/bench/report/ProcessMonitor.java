@@ -33,6 +33,7 @@ public final class ProcessMonitor implements ResourceMonitor {
                         System.nanoTime(),
                         cpuTime.toNanos() / 1e9,
                         0,
+                        Map.of(),
                         readResidentBytes(pid),
                         0,
                         0))

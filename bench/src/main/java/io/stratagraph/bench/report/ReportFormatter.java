@@ -62,10 +62,13 @@ public final class ReportFormatter {
                         name,
                         tier.processCount(),
                         tier.cores(),
-                        RunReport.divide(tier.cores() * 1e6, report.operationsPerSecond()),
+                        report.cpuMicrosPerOperation().get(name),
                         tier.residentBytes() / BYTES_PER_MIB,
                         tier.diskBytes() / BYTES_PER_MIB));
         text.format("%-20s %11d %9.2f%n", "(this generator)", 1, usage.generatorCores());
+        text.format(
+                "This host: %.2f of %d cores busy, %.2f%% stolen.%n",
+                usage.host().busyCores(), usage.host().coreCount(), usage.host().stolenPercent());
         if (!usage.unmeasuredProcesses().isEmpty()) {
             text.format(
                     "Not measured, because down or restarted: %s%n", String.join(", ", usage.unmeasuredProcesses()));
@@ -74,6 +77,9 @@ public final class ReportFormatter {
             text.format(
                     "Key reads per operation: %.1f. Disk bytes per edge: %.1f (%,d edges).%n",
                     report.keyReadsPerOperation(), report.diskBytesPerEdge(), report.edgeCount());
+            text.format("Per operation:");
+            report.eventsPerOperation().forEach((event, count) -> text.format(" %s=%.3f", event, count));
+            text.format("%n");
         }
     }
 }

@@ -15,12 +15,14 @@ public interface ResourceMonitor {
             long sampleNanos,
             double cpuSeconds,
             double keyReadCount,
+            Map<String, Double> eventCounts,
             double residentBytes,
             double diskBytes,
             long electionCount) {}
 
-    /** The counters of the processes that answered, by name, and the CPU time of the load generator. */
-    record Sample(Map<String, ProcessCounters> processes, long sampleNanos, double generatorCpuSeconds) {
+    /** The counters of the processes that answered, by name, and the CPU time of the load generator and its host. */
+    record Sample(
+            Map<String, ProcessCounters> processes, long sampleNanos, double generatorCpuSeconds, HostCpuTime host) {
         public long countElections(List<String> excludedNodes) {
             return processes.entrySet().stream()
                     .filter(entry -> !excludedNodes.contains(entry.getKey()))
@@ -36,6 +38,6 @@ public interface ResourceMonitor {
     default Sample takeSample() {
         long cpuNanos =
                 ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
-        return new Sample(readCounters(), System.nanoTime(), cpuNanos / 1e9);
+        return new Sample(readCounters(), System.nanoTime(), cpuNanos / 1e9, HostCpuTime.readCounters());
     }
 }

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 
 /**
@@ -18,11 +19,13 @@ import java.util.function.ToIntFunction;
  *     only if {@code violations} is empty
  * @param violations the conditions of the benchmark that the run did not meet
  * @param partialCheckCount the four-hop answers for which the checker did not find every path within its budget
+ * @param eventsPerOperation the totals of all servers, by the name of a {@link ServerEvent}
+ * @param cpuMicrosPerOperation by tier
  * @param windows one element per second of the measured interval, if requested
  */
 public record RunReport(
         int offeredRate,
-        int durationSeconds,
+        double durationSeconds,
         long edgeCount,
         double operationsPerSecond,
         double serverCores,
@@ -37,6 +40,8 @@ public record RunReport(
         Map<String, Long> failureCauses,
         long retryCount,
         double keyReadsPerOperation,
+        Map<String, Double> eventsPerOperation,
+        Map<String, Double> cpuMicrosPerOperation,
         double diskBytesPerEdge,
         Map<String, Summary> categories,
         Map<String, Summary> operations,
@@ -72,6 +77,14 @@ public record RunReport(
         }
         double operationsPerSecond = (double) (count - failureCount) / result.durationSeconds();
         ResourceUsage usage = result.usage();
+        Map<String, Double> eventsPerOperation = new TreeMap<>();
+        Map<String, Double> cpuMicrosPerOperation = new TreeMap<>();
+        usage.tiers().forEach((name, tier) -> {
+            cpuMicrosPerOperation.put(name, divide(tier.cores() * 1e6, operationsPerSecond));
+            tier.eventsPerSecond()
+                    .forEach((event, rate) ->
+                            eventsPerOperation.merge(event, divide(rate, operationsPerSecond), Double::sum));
+        });
         return new RunReport(
                 result.rate(),
                 result.durationSeconds(),
@@ -89,6 +102,8 @@ public record RunReport(
                 measurements.getFailureCauses(),
                 measurements.getRetryCount(),
                 divide(usage.getTotal(Tier::keyReadsPerSecond), operationsPerSecond),
+                eventsPerOperation,
+                cpuMicrosPerOperation,
                 divide(usage.getTotal(Tier::diskBytes), (double) result.edgeCount()),
                 categories,
                 operations,

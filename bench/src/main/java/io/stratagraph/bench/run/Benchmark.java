@@ -22,6 +22,9 @@ import java.util.function.Consumer;
 public final class Benchmark implements AutoCloseable {
     private static final int OPERATIONS_PER_SECOND_PER_THREAD = 16_000;
 
+    /** Reading the counters takes time. If the traffic ended meanwhile, the servers would seem to use less CPU. */
+    private static final long LAST_SAMPLE_LEAD_MICROS = 100_000;
+
     private final RunSettings settings;
     private final ResourceMonitor monitor;
     private final Consumer<String> progress;
@@ -70,35 +73,46 @@ public final class Benchmark implements AutoCloseable {
 
     /** Also calls {@code onMeasurementStart}, which must not block, when the warm-up ends. */
     public RunResult run(int rate, Runnable onMeasurementStart) throws InterruptedException {
+        return run(
+                RunPlan.fromSeconds(
+                        rate, settings.warmUpSeconds(), settings.durationSeconds(), settings.finalCheckCount()),
+                onMeasurementStart);
+    }
+
+    /** Runs {@code plan}, whatever the durations and the final check count of the settings. */
+    public RunResult run(RunPlan plan) throws InterruptedException {
+        return run(plan, () -> {});
+    }
+
+    private RunResult run(RunPlan plan, Runnable onMeasurementStart) throws InterruptedException {
         Measurements measurements = new Measurements(settings.recordsWindows());
-        long operationCount = (long) rate * (settings.warmUpSeconds() + settings.durationSeconds());
         WriteLog writes = history.replayWrites(new Schedule(
                 settings.seed(),
                 history.getNextWrite(),
                 0,
-                rate,
-                operationCount,
+                plan.rate(),
+                plan.getOperationCount(),
                 settings.generatorCount(),
                 settings.hotKeyPercent()));
-        ResourceUsage usage = sendTraffic(writes, measurements, onMeasurementStart);
+        ResourceUsage usage = sendTraffic(plan, writes, measurements, onMeasurementStart);
         AnswerChecker checker =
                 new AnswerChecker(generatedIndexes, history.collectOutcomes(writes), settings.expiredBeforeMillis());
-        progress.accept("Checking %,d answers after the writes".formatted(settings.finalCheckCount()));
+        progress.accept("Checking %,d answers after the writes".formatted(plan.finalCheckCount()));
         int answeredCount = new FinalChecks(stockSender, checker)
-                .run(settings.finalCheckCount(), settings.generatorIndex(), measurements);
+                .run(plan.finalCheckCount(), settings.generatorIndex(), measurements);
         return new RunResult(
-                rate,
-                settings.durationSeconds(),
+                plan.rate(),
+                plan.getDurationSeconds(),
                 dataset.getSpec().edgeCount() + checker.getWrittenEdgeCount(),
                 answeredCount,
-                answeredCount == settings.finalCheckCount(),
+                answeredCount == plan.finalCheckCount(),
                 measurements,
                 usage);
     }
 
-    private ResourceUsage sendTraffic(WriteLog writes, Measurements measurements, Runnable onMeasurementStart)
+    private ResourceUsage sendTraffic(
+            RunPlan plan, WriteLog writes, Measurements measurements, Runnable onMeasurementStart)
             throws InterruptedException {
-        Schedule plan = writes.getLastSchedule();
         int rate = plan.rate();
         WriteOutcomes outcomes = history.collectOutcomes(writes);
         AnswerChecker checker = new AnswerChecker(generatedIndexes, outcomes, settings.expiredBeforeMillis());
@@ -109,18 +123,20 @@ public final class Benchmark implements AutoCloseable {
             List<SendLoop> loops = new ArrayList<>();
             for (SenderPool.Lane lane : pool.getLanes()) {
                 loops.add(new SendLoop(
-                        lane.loop(), lane.sender(), settings, outcomes, checkers, loops.size(), threadCount));
+                        lane.loop(), lane.sender(), settings, plan, outcomes, checkers, loops.size(), threadCount));
             }
             progress.accept("Sending %,d operations/s: %d s of warm-up, then %d s"
-                    .formatted(rate, settings.warmUpSeconds(), settings.durationSeconds()));
-            Schedule schedule = history.startRun(plan);
+                    .formatted(rate, plan.warmUpOperationCount() / rate, plan.measuredOperationCount() / rate));
+            Schedule schedule = history.startRun(writes.getLastSchedule());
             writes.setStartMicros(schedule.startMicros());
             List<CompletableFuture<Measurements>> results =
                     loops.stream().map(SendLoop::start).toList();
-            EpochClock.sleepUntil(schedule.getSendMicros((long) rate * settings.warmUpSeconds()));
+            long startMicros = schedule.getSendMicros(plan.warmUpOperationCount());
+            long endMicros = schedule.getSendMicros(plan.getOperationCount());
+            EpochClock.sleepUntil(startMicros);
             ResourceMonitor.Sample startSample = monitor.takeSample();
             onMeasurementStart.run();
-            EpochClock.sleepUntil(schedule.getSendMicros(plan.operationCount()));
+            EpochClock.sleepUntil(endMicros - Math.min(LAST_SAMPLE_LEAD_MICROS, (endMicros - startMicros) / 10));
             usage = ResourceUsage.between(monitor.getProcessNames(), startSample, monitor.takeSample());
             results.forEach(result -> measurements.add(result.join()));
             measurements.add(checkers.finishChecks());

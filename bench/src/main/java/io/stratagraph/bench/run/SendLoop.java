@@ -56,6 +56,7 @@ final class SendLoop {
     private final EventLoop loop;
     private final Sender sender;
     private final RunSettings settings;
+    private final RunPlan plan;
     private final WriteOutcomes outcomes;
     private final CheckerPool checkers;
     private final WriteLog writes;
@@ -77,6 +78,7 @@ final class SendLoop {
             EventLoop loop,
             Sender sender,
             RunSettings settings,
+            RunPlan plan,
             WriteOutcomes outcomes,
             CheckerPool checkers,
             int loopIndex,
@@ -84,6 +86,7 @@ final class SendLoop {
         this.loop = loop;
         this.sender = sender;
         this.settings = settings;
+        this.plan = plan;
         this.outcomes = outcomes;
         this.checkers = checkers;
         this.writes = outcomes.getWrites();
@@ -240,7 +243,7 @@ final class SendLoop {
 
     /** Returns the second of the measured interval in which the call was due; negative during the warm-up. */
     private int getSecond(Call call) {
-        return (int) ((call.intendedMicros - writes.getLastSchedule().startMicros()) / 1_000_000)
-                - settings.warmUpSeconds();
+        long startMicros = writes.getLastSchedule().getSendMicros(plan.warmUpOperationCount());
+        return (int) Math.floorDiv(call.intendedMicros - startMicros, 1_000_000);
     }
 }

@@ -26,6 +26,8 @@ public record Schedule(
     private static final long OPERATIONS_PER_CYCLE = 59;
     private static final long MICROS_PER_SECOND = 1_000_000;
 
+    public static final double WRITE_SHARE = (double) WRITES_PER_CYCLE / OPERATIONS_PER_CYCLE;
+
     public Schedule(long seed, int firstWrite, long startMicros, int rate, long operationCount, int generatorCount) {
         this(seed, firstWrite, startMicros, rate, operationCount, generatorCount, 0);
     }

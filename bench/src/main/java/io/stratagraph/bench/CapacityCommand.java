@@ -1,0 +1,170 @@
+package io.stratagraph.bench;
+
+import static io.stratagraph.bench.OptionRanges.requireWithin;
+
+import io.stratagraph.bench.capacity.CapacityBenchmark;
+import io.stratagraph.bench.capacity.CapacityReport;
+import io.stratagraph.bench.client.Servers;
+import io.stratagraph.bench.client.StockSender;
+import io.stratagraph.bench.cluster.TemporaryCluster;
+import io.stratagraph.bench.data.DatasetSpec;
+import io.stratagraph.bench.data.IdFormat;
+import io.stratagraph.bench.load.DatasetLoader;
+import io.stratagraph.bench.report.ClusterMonitor;
+import io.stratagraph.bench.report.RunResult;
+import io.stratagraph.bench.run.Benchmark;
+import io.stratagraph.cli.options.OutputOptions;
+import io.stratagraph.client.AdminClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "capacity",
+        showDefaultValues = true,
+        description =
+                "Find the highest rate within the limits on a temporary cluster, and the cost of an operation there."
+                        + " Exits with 1 on a wrong answer, or without a result.")
+@SuppressWarnings("NullAway.Init")
+final class CapacityCommand implements Callable<Integer> {
+    private static final int MAX_RATE = 10_000_000;
+    private static final int MAX_DEFAULT_START_RATE = 20_000;
+    private static final int START_RATE_PER_CORE = 1_250;
+    private static final Duration COMPACTION_TIMEOUT = Duration.ofMinutes(2);
+
+    @Option(names = "--edges", paramLabel = "N", description = "The number of edges.")
+    private long edgeCount = 2_000_000;
+
+    @Option(names = "--ids", description = "Vertex ids: integer or string.")
+    private IdFormat idFormat = IdFormat.INTEGER;
+
+    @Option(
+            names = "--start-rate",
+            paramLabel = "R",
+            description = "The rate of the warm-up and of the first trial; 0 is 1,250 per server core, at most 20,000.")
+    private int startRate;
+
+    @Option(names = "--warm-up", paramLabel = "SECONDS", description = "Traffic before the first trial.")
+    private int warmUpSeconds = 15;
+
+    @Option(names = "--trials", paramLabel = "N", description = "The measured trials of a search.")
+    private int trialCount = 18;
+
+    @Option(
+            names = "--trial-operations",
+            paramLabel = "N",
+            description = "The measured operations of each trial of a search.")
+    private int trialOperationCount = 120_000;
+
+    @Option(
+            names = "--rates",
+            split = ",",
+            paramLabel = "R",
+            showDefaultValue = Visibility.NEVER,
+            description = "Measure these rates instead of searching.")
+    private List<Integer> rates = List.of();
+
+    @Option(names = "--duration", paramLabel = "SECONDS", description = "The measured time at each of --rates.")
+    private int durationSeconds = 16;
+
+    @Option(
+            names = "--max-stolen-percent",
+            paramLabel = "PERCENT",
+            description = "Discard a trial in which a hypervisor withholds more of the host's CPU time.")
+    private double maxStolenPercent = 2;
+
+    @Mixin
+    private TemporaryClusterOptions clusterOptions;
+
+    @Mixin
+    private GeneratorOptions generator;
+
+    @Mixin
+    private OutputOptions output;
+
+    @Spec
+    private CommandSpec command;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        validateOptions();
+        CapacityBenchmark.Settings settings = new CapacityBenchmark.Settings(
+                edgeCount,
+                startRate > 0
+                        ? startRate
+                        : Math.min(MAX_DEFAULT_START_RATE, START_RATE_PER_CORE * clusterOptions.getServerCoreCount()),
+                warmUpSeconds,
+                generator.getFinalCheckCount(),
+                maxStolenPercent,
+                generator::getLatencyLimitMillis);
+        CapacityReport report;
+        try (TemporaryCluster cluster = clusterOptions.createCluster()) {
+            clusterOptions.startNodes(cluster, output::printProgress);
+            report = measureCluster(cluster, settings);
+        }
+        output.printResult(report, report.formatText());
+        return (rates.isEmpty() ? report.capacity() != null : report.rates().size() == rates.size()) ? 0 : 1;
+    }
+
+    private void validateOptions() throws IOException {
+        requireWithin(command, "--edges", edgeCount, DatasetSpec.MIN_EDGE_COUNT, DatasetSpec.MAX_EDGE_COUNT);
+        requireWithin(command, "--start-rate", startRate, 0, MAX_RATE);
+        requireWithin(command, "--warm-up", warmUpSeconds, 0, 3600);
+        requireWithin(command, "--trials", trialCount, 2, 1000);
+        requireWithin(command, "--trial-operations", trialOperationCount, 100, 100_000_000);
+        requireWithin(command, "--duration", durationSeconds, 1, 3600);
+        requireWithin(command, "--max-stolen-percent", (long) Math.floor(maxStolenPercent), 0, 100);
+        rates.forEach(rate -> requireWithin(command, "--rates", rate, 1, MAX_RATE));
+        if (Set.copyOf(rates).size() < rates.size()) {
+            throw new ParameterException(command.commandLine(), "--rates=%s names a rate twice".formatted(rates));
+        }
+        for (String option : rates.isEmpty() ? List.of("--duration") : List.of("--trials", "--trial-operations")) {
+            if (command.commandLine().getParseResult().hasMatchedOption(option)) {
+                throw new ParameterException(
+                        command.commandLine(),
+                        "%s has no effect %s --rates".formatted(option, rates.isEmpty() ? "without" : "with"));
+            }
+        }
+        generator.validateRanges();
+        clusterOptions.validateOptions();
+    }
+
+    private CapacityReport measureCluster(TemporaryCluster cluster, CapacityBenchmark.Settings settings)
+            throws IOException, InterruptedException {
+        Servers servers = new Servers(cluster.getEndpoints());
+        AdminClient client = new AdminClient(servers.endpoints().getFirst());
+        try (StockSender gremlin = new StockSender(servers, 1)) {
+            DatasetLoader loader = new DatasetLoader(
+                    gremlin,
+                    new DatasetSpec(edgeCount, 1, idFormat),
+                    0,
+                    command.commandLine().getErr());
+            output.printProgress(
+                    BenchLoadCommand.formatSummary(loader.loadInBulk(client, DatasetLoader.DEFAULT_BATCH_ROW_COUNT)));
+        }
+        ClusterMonitor monitor = new ClusterMonitor(client);
+        monitor.waitUntilCompacted(COMPACTION_TIMEOUT);
+        try (Benchmark benchmark = new Benchmark(generator.toSettings(servers), monitor, _ -> {})) {
+            CapacityBenchmark series = new CapacityBenchmark(
+                    settings,
+                    plan -> {
+                        RunResult result = benchmark.run(plan);
+                        cluster.requireAllNodesRunning();
+                        return result;
+                    },
+                    output::printProgress);
+            return rates.isEmpty()
+                    ? series.findCapacity(trialCount, trialOperationCount)
+                    : series.measureRates(rates, durationSeconds);
+        }
+    }
+}
