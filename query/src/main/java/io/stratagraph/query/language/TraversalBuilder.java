@@ -68,6 +68,10 @@ public final class TraversalBuilder {
                 arguments[index] = buildArgument(instruction.getArguments()[index]);
             }
             protectStoredCollections(instruction.getOperator(), arguments);
+            if (instruction.getOperator().equals("hasId") && arguments.length > 1 && !(arguments[0] instanceof P)) {
+                // Each of several arguments is one id. TinkerPop 3.8.1 would unroll a collection among them.
+                arguments = new Object[] {P.within(Arrays.asList(arguments))};
+            }
             Invocation invocation = overloads.selectOverload(instruction.getOperator(), arguments);
             if (instruction.getOperator().equals("tail")
                     && invocation.arguments().length > 0

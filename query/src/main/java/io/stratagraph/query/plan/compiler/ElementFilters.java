@@ -90,7 +90,10 @@ final class ElementFilters {
     private static ElementFilter createIdSet(Collection<?> members) {
         Set<Object> ids = new LinkedHashSet<>();
         for (Object id : members) {
-            ids.add(id instanceof String ? id : Arguments.toLong(id));
+            // No element has a collection as its id.
+            if (!(id instanceof Collection)) {
+                ids.add(id instanceof String ? id : Arguments.toLong(id));
+            }
         }
         return ElementFilter.ALL.withIds(ids);
     }
