@@ -17,7 +17,6 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.apache.tinkerpop.gremlin.process.traversal.Path;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
-import org.apache.tinkerpop.gremlin.process.traversal.step.util.MutablePath;
 import org.apache.tinkerpop.gremlin.structure.Element;
 import org.apache.tinkerpop.gremlin.structure.Property;
 import org.apache.tinkerpop.gremlin.structure.util.detached.DetachedProperty;
@@ -149,7 +148,7 @@ public final class CanonicalValues {
                 new AbstractMap.SimpleImmutableEntry<@Nullable Object, @Nullable Object>(
                         mapMember(entry.getKey(), function), mapMember(entry.getValue(), function));
             case Path path -> {
-                Path copy = MutablePath.make();
+                Path copy = new ExactPath();
                 path.forEach((member, labels) -> copy.extend(mapMember(member, function), labels));
                 yield copy;
             }

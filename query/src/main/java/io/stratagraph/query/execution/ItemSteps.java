@@ -1,5 +1,6 @@
 package io.stratagraph.query.execution;
 
+import io.stratagraph.model.value.ExactPath;
 import io.stratagraph.query.execution.batch.Row;
 import io.stratagraph.query.execution.batch.TraverserBatch;
 import io.stratagraph.query.plan.PlanNode;
@@ -16,7 +17,6 @@ import java.util.Objects;
 import java.util.Set;
 import org.apache.tinkerpop.gremlin.process.traversal.Order;
 import org.apache.tinkerpop.gremlin.process.traversal.Path;
-import org.apache.tinkerpop.gremlin.process.traversal.step.util.MutablePath;
 import org.jspecify.annotations.Nullable;
 
 /** {@code path().by()} and {@code order(local)}, which apply operands to the items of a value. */
@@ -87,7 +87,7 @@ final class ItemSteps {
     }
 
     private Object mapPath(Path path) {
-        Path mapped = MutablePath.make();
+        Path mapped = new ExactPath();
         boolean isProductive = true;
         for (Set<String> labels : path.labels()) {
             Object result = takeResult(mapped.size() % positions.length);

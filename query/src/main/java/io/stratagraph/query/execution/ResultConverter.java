@@ -2,6 +2,7 @@ package io.stratagraph.query.execution;
 
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.value.ExactPath;
 import io.stratagraph.query.language.DetachedElements;
 import io.stratagraph.query.plan.value.EdgeValue;
 import io.stratagraph.query.plan.value.Values;
@@ -20,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.tinkerpop.gremlin.process.remote.traversal.DefaultRemoteTraverser;
 import org.apache.tinkerpop.gremlin.process.traversal.Path;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
-import org.apache.tinkerpop.gremlin.process.traversal.step.util.MutablePath;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,7 +107,7 @@ final class ResultConverter {
                 yield converted;
             }
             case Path path -> {
-                Path converted = MutablePath.make();
+                Path converted = new ExactPath();
                 path.forEach((object, labels) -> converted.extend(convertValue(object), labels));
                 yield converted;
             }

@@ -1,5 +1,6 @@
 package io.stratagraph.query.fallback;
 
+import io.stratagraph.model.value.ExactPath;
 import io.stratagraph.query.fallback.structure.StoredEdge;
 import io.stratagraph.query.fallback.structure.StoredVertex;
 import io.stratagraph.query.fallback.structure.TransactionGraph;
@@ -18,7 +19,6 @@ import org.apache.tinkerpop.gremlin.process.remote.traversal.DefaultRemoteTraver
 import org.apache.tinkerpop.gremlin.process.traversal.Path;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
-import org.apache.tinkerpop.gremlin.process.traversal.step.util.MutablePath;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.Tree;
 import org.apache.tinkerpop.gremlin.structure.Element;
 import org.apache.tinkerpop.gremlin.structure.Property;
@@ -106,7 +106,7 @@ final class ResultDetacher {
     }
 
     private Path detachPath(Path path) {
-        Path copy = MutablePath.make();
+        Path copy = new ExactPath();
         path.forEach((object, labels) -> copy.extend(detachValue(object), labels));
         return copy;
     }

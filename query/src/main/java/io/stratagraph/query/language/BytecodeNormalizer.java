@@ -3,6 +3,7 @@ package io.stratagraph.query.language;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.UnicodeText;
 import io.stratagraph.model.value.EquivalenceMap;
+import io.stratagraph.model.value.ExactPath;
 import java.lang.reflect.Method;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import org.apache.commons.configuration2.Configuration;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.NotP;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
+import org.apache.tinkerpop.gremlin.process.traversal.Path;
 import org.apache.tinkerpop.gremlin.process.traversal.TraversalStrategy;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.lambda.CardinalityValueTraversal;
@@ -258,6 +260,7 @@ final class BytecodeNormalizer {
             case Map<?, ?> map -> normalizeMap(map, depth);
             case Set<?> set -> new LinkedHashSet<>(normalizeItems(set, EquivalenceMap.createSet(List.of()), depth));
             case List<?> list -> normalizeItems(list, new ArrayList<>(list.size()), depth);
+            case Path path -> normalizePath(path, depth);
             case TraversalStrategyProxy<?> strategy -> normalizeStrategy(strategy, depth);
             case Lambda _ -> throw StratagraphException.invalidRequest("lambdas are not supported");
             default -> value;
@@ -306,6 +309,12 @@ final class BytecodeNormalizer {
     private Map<?, ?> normalizeMap(Map<?, ?> map, int depth) {
         Map<@Nullable Object, @Nullable Object> copy = LinkedHashMap.newLinkedHashMap(map.size());
         map.forEach((key, value) -> copy.put(normalizeValue(key, depth + 1), normalizeValue(value, depth + 1)));
+        return copy;
+    }
+
+    private Path normalizePath(Path path, int depth) {
+        Path copy = new ExactPath();
+        path.forEach((value, labels) -> copy.extend(normalizeValue(value, depth + 1), labels));
         return copy;
     }
 

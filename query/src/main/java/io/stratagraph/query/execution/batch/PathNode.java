@@ -1,5 +1,6 @@
 package io.stratagraph.query.execution.batch;
 
+import io.stratagraph.model.value.ExactPath;
 import io.stratagraph.query.plan.PathMode;
 import io.stratagraph.query.plan.Plans;
 import io.stratagraph.query.plan.value.ElementValue;
@@ -12,7 +13,6 @@ import java.util.Objects;
 import java.util.Set;
 import org.apache.tinkerpop.gremlin.process.traversal.Path;
 import org.apache.tinkerpop.gremlin.process.traversal.Pop;
-import org.apache.tinkerpop.gremlin.process.traversal.step.util.MutablePath;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,7 +133,7 @@ public final class PathNode {
 
     /** Returns the entries from the first that has {@code fromLabel} to the first that has {@code toLabel}; null is an end. */
     public Path toPath(@Nullable String fromLabel, @Nullable String toLabel) {
-        Path path = MutablePath.make();
+        Path path = new ExactPath();
         for (PathNode entry : getEntries()) {
             path.extend(entry.value, entry.labels.isEmpty() ? Set.of() : new LinkedHashSet<>(entry.labels));
         }

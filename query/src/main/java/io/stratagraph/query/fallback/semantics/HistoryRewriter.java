@@ -1,6 +1,5 @@
 package io.stratagraph.query.fallback.semantics;
 
-import io.stratagraph.query.fallback.structure.PassThroughStep;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -10,18 +9,14 @@ import org.apache.tinkerpop.gremlin.process.traversal.Pop;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
-import org.apache.tinkerpop.gremlin.process.traversal.step.filter.FilterStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.EdgeOtherVertexStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.EdgeVertexStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.GraphStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.MatchStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.NoOpBarrierStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.OrderGlobalStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.PropertiesStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.SelectOneStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.SelectStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.VertexStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.AggregateStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.RequirementsStep;
 import org.apache.tinkerpop.gremlin.process.traversal.traverser.TraverserRequirement;
 import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalHelper;
@@ -44,8 +39,8 @@ final class HistoryRewriter {
         if ((pop == Pop.all || pop == Pop.mixed)
                 && !Steps.requestsMerging(step)
                 && keys.stream().anyMatch(key -> mayMiscountVisits(root, key))) {
-            // Without the whole path, TinkerPop records two visits of an equal value as one, and one visit of null as
-            // two. With it, traversers of different paths would not merge.
+            // Without the whole path, two visits of an equal value are recorded as one. With it, traversers of
+            // different paths would not merge.
             root.addStep(new RequirementsStep<>(root, Set.of(TraverserRequirement.PATH)));
         }
         if (pop == Pop.mixed) {
@@ -54,7 +49,7 @@ final class HistoryRewriter {
         }
     }
 
-    /** A read step records each of its outputs. Another step records a visit correctly if it is the only one, and not of null. */
+    /** A read step records each of its outputs. Another step records a visit correctly if it is the only one. */
     private static boolean mayMiscountVisits(Traversal.Admin<?, ?> root, String label) {
         if (TraversalHelper.hasStepOfAssignableClassRecursively(MatchStep.class, root)) {
             return true;
@@ -65,17 +60,9 @@ final class HistoryRewriter {
                 labeledSteps.add(step);
             }
         });
-        if (labeledSteps.stream().allMatch(HistoryRewriter::isReadStep)) {
-            return false;
-        }
-        Step<?, ?> source = labeledSteps.getFirst();
-        if (labeledSteps.size() > 1 || !source.getTraversal().isRoot()) {
-            return true;
-        }
-        while (passesValues(source)) {
-            source = source.getPreviousStep();
-        }
-        return !isReadStep(source);
+        return !labeledSteps.stream().allMatch(HistoryRewriter::isReadStep)
+                && (labeledSteps.size() > 1
+                        || !labeledSteps.getFirst().getTraversal().isRoot());
     }
 
     private static boolean isReadStep(Step<?, ?> step) {
@@ -84,14 +71,6 @@ final class HistoryRewriter {
                 || step instanceof EdgeVertexStep
                 || step instanceof EdgeOtherVertexStep
                 || step instanceof PropertiesStep;
-    }
-
-    private static boolean passesValues(Step<?, ?> step) {
-        return step instanceof FilterStep
-                || step instanceof NoOpBarrierStep
-                || step instanceof OrderGlobalStep
-                || step instanceof AggregateStep
-                || step instanceof PassThroughStep;
     }
 
     /**

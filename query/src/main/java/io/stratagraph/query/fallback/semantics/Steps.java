@@ -90,12 +90,12 @@ public final class Steps {
         }
     }
 
-    /** Sets a field of a step for which TinkerPop has no setter. */
-    public static void writeField(Step<?, ?> step, String fieldName, Object value) {
+    /** Sets a field of a step or a traversal for which TinkerPop has no setter. */
+    public static void writeField(Object holder, String fieldName, Object value) {
         try {
-            FieldUtils.writeField(step, fieldName, value, true);
+            FieldUtils.writeField(holder, fieldName, value, true);
         } catch (IllegalAccessException e) {
-            throw new LinkageError("Cannot write field=" + fieldName + " of " + step.getClass(), e);
+            throw new LinkageError("Cannot write field=" + fieldName + " of " + holder.getClass(), e);
         }
     }
 

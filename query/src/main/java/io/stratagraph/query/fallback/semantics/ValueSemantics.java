@@ -24,5 +24,6 @@ public final class ValueSemantics {
         Steps.forEachStep(root, TextRewriter::rewriteStep);
         Steps.forEachStep(root, ItemRewriter::rewriteStep);
         Steps.forEachStep(root, HistoryRewriter::rewriteStep);
+        PathTraverserGenerator.installInto(root);
     }
 }

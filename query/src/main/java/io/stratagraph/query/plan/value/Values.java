@@ -7,6 +7,7 @@ import static io.stratagraph.model.graph.RecordSizes.VERTEX_BYTES;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.value.CanonicalValues;
+import io.stratagraph.model.value.ExactPath;
 import io.stratagraph.query.language.QueryLimits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -18,7 +19,6 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.tinkerpop.gremlin.process.traversal.Path;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
-import org.apache.tinkerpop.gremlin.process.traversal.step.util.MutablePath;
 import org.apache.tinkerpop.gremlin.structure.Element;
 import org.apache.tinkerpop.gremlin.structure.Property;
 import org.apache.tinkerpop.gremlin.util.iterator.IteratorUtils;
@@ -50,7 +50,7 @@ public final class Values {
 
     /** Returns the path of {@code objects}, without step labels. */
     public static Path createPath(Collection<?> objects) {
-        Path path = MutablePath.make();
+        Path path = new ExactPath();
         objects.forEach(object -> path.extend(object, Set.of()));
         return path;
     }
