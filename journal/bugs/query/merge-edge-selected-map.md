@@ -1,13 +1,10 @@
-# The executor refuses a selected map as an endpoint of mergeE() (open)
+# Each engine refused one kind of endpoint of mergeE()
 
-**Found by** an independent model that tested the latest fixes of driver input.
-
-**How it shows.** `option(Merge.outV, select('payer'))` fails with `Vertex id could not be resolved from mergeE` if the selection is a map. Nothing is written. The fallback and TinkerGraph
-search by that map. Release 0.2.0 refuses it too.
-
-**Cause.** `WriteBuilder` assumes that a selection yields a vertex or an id, and the executor cannot search by a computed map.
-
-**Attempt.** The plan was to use the fallback unless the selection is a label of vertices. Its tests showed that the fallback, like TinkerPop, refuses a selected id, which the executor
-accepts. That would have broken batches of ids that work in 0.2.0, so it was not made. A fix needs ids on the fallback first.
-
-**Test.** `KnownQueryIssuesTest.findsAnEndpointOfMergeEByASelectedMap`, expected to fail.
+- **Found by:** an independent model that tested fixes of driver input.
+- **How it showed:** `option(Merge.outV, select('payer'))` failed on the executor if the selection was a map, and on the fallback if it was an id.
+- **Cause:** The executor assumed a vertex or an id when it compiled. TinkerPop's step takes a vertex or a map.
+- **Fix:** Both resolve a vertex, an id or a map at run time: `MergeSearch` and `EndpointRewriter`. The executor now takes any traversal as the option.
+- **Found by reading TinkerPop's step:** For a map without a match it throws `NoSuchElementException`, which its callers take for the end of the results. It also ignores a null `T.id` and keys of other
+  types, and so joins an arbitrary vertex. Both engines now refuse these.
+- **Failed attempt:** Using the fallback unless the selection is a label of vertices. It would have broken batches of ids, which the fallback refused.
+- **Test:** `QuerySemanticsTest`, case "An endpoint option of mergeE()" and `refusesAnEndpointOfMergeEThatNamesNoVertex`; `EquivalentFormGenerator` in the differential test.

@@ -9,11 +9,14 @@ import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.query.execution.batch.TraverserBatch;
+import io.stratagraph.query.plan.ElementFilter;
 import io.stratagraph.query.plan.ElementTemplate;
+import io.stratagraph.query.plan.KeyDemand;
 import io.stratagraph.query.plan.PlanNode.AddEdge;
 import io.stratagraph.query.plan.PlanNode.AddVertex;
 import io.stratagraph.query.plan.PlanNode.Drop;
 import io.stratagraph.query.plan.PlanNode.DropProperties;
+import io.stratagraph.query.plan.PlanNode.Has;
 import io.stratagraph.query.plan.PlanNode.MergeEdge;
 import io.stratagraph.query.plan.PlanNode.MergeVertex;
 import io.stratagraph.query.plan.PlanNode.SetProperties;
@@ -22,6 +25,7 @@ import io.stratagraph.query.plan.PlanNode.Write;
 import io.stratagraph.query.plan.value.EdgeValue;
 import io.stratagraph.query.plan.value.ElementValue;
 import io.stratagraph.query.plan.value.EvaluationException;
+import io.stratagraph.query.plan.value.MergeEndpoints;
 import io.stratagraph.query.plan.value.Values;
 import io.stratagraph.query.plan.value.VertexValue;
 import io.stratagraph.transaction.ElementIds;
@@ -35,6 +39,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.tinkerpop.gremlin.structure.Edge;
 import org.apache.tinkerpop.gremlin.structure.Vertex;
@@ -103,18 +108,11 @@ final class WriteOperator implements Operator {
             case Drop _ -> dropElement(Values.castValue(input.getValue(0), ElementValue.class, "drop()"));
             case DropProperties drop ->
                 dropProperties(Values.castValue(input.getValue(0), ElementValue.class, "properties()"), drop.keys());
-            case MergeVertex merge ->
-                mergeMatches(
-                        findVertices(merge.search()),
-                        merge.onMatch(),
-                        () -> addVertex(merge.onCreate(), merge.onCreate().properties()));
+            case MergeVertex merge -> mergeVertex(merge);
             case MergeEdge merge ->
-                withEndpoints(
+                resolveSearches(
                         values,
-                        (source, target) -> mergeMatches(
-                                findEdges(merge.search(), source, target),
-                                merge.onMatch(),
-                                () -> addEdge(merge.onCreate(), merge.onCreate().properties(), source, target)));
+                        endpoints -> withEndpoints(endpoints, (source, target) -> mergeEdge(merge, source, target)));
         };
     }
 
@@ -175,12 +173,25 @@ final class WriteOperator implements Operator {
         });
     }
 
-    /** The Gherkin suite specifies the messages. */
+    /** Continues with the two {@code endpoints}, after a search has replaced each that is a map. */
+    private Operator resolveSearches(
+            @Nullable Object[] endpoints, Function<@Nullable Object[], Operator> continuation) {
+        if (!(endpoints[0] instanceof Map || endpoints[1] instanceof Map)) {
+            return continuation.apply(endpoints);
+        }
+        return scope.context.continueAfter(
+                MergeSearch.resolveEndpoint(reader, endpoints[0])
+                        .thenCombine(MergeSearch.resolveEndpoint(reader, endpoints[1]), (source, target) ->
+                                new @Nullable Object[] {source, target}),
+                continuation);
+    }
+
+    /** The Gherkin suite specifies the message. */
     private EvaluationException createEndpointError() {
-        return new EvaluationException(
-                node instanceof MergeEdge
-                        ? "Vertex id could not be resolved from mergeE"
-                        : "Each endpoint of addE() must resolve to a Vertex or the ID of a Vertex present in the graph, and one does not map to a value of that kind");
+        return node instanceof MergeEdge
+                ? MergeEndpoints.createUnresolvedError()
+                : new EvaluationException(
+                        "Each endpoint of addE() must resolve to a Vertex or the ID of a Vertex present in the graph, and one does not map to a value of that kind");
     }
 
     private VertexValue addVertex(ElementTemplate template, Map<String, Object> values) {
@@ -231,18 +242,45 @@ final class WriteOperator implements Operator {
         });
     }
 
-    /** Emits the {@code matches}, each after it has been updated, or else the result of {@code creation}. */
+    private Operator mergeVertex(MergeVertex merge) {
+        ElementFilter filter = merge.search().createFilter();
+        return mergeMatches(
+                MergeSearch.findVertices(reader, merge.search().id(), filter),
+                filter,
+                merge.onMatch(),
+                () -> addVertex(merge.onCreate(), merge.onCreate().properties()));
+    }
+
+    private Operator mergeEdge(MergeEdge merge, ElementId source, ElementId target) {
+        ElementFilter filter = merge.search().createFilter();
+        return mergeMatches(
+                findEdges(filter, source, target),
+                filter,
+                merge.onMatch(),
+                () -> addEdge(merge.onCreate(), merge.onCreate().properties(), source, target));
+    }
+
+    /**
+     * Emits the {@code matches}, each after it has been updated, or else the result of {@code creation}. The steps that process one
+     * match may change or drop the others, so each after the first must exist and pass {@code filter} at its turn.
+     */
     private Operator mergeMatches(
-            CompletableFuture<Page<Object>> matches, Map<String, Object> changes, Supplier<ElementValue> creation) {
-        Operator elements = new UnbatchOperator(
-                scope, List.of(), new PageOperator(scope, input, matches.thenApply(List::of), _ -> {}));
+            CompletableFuture<Page<Object>> matches,
+            ElementFilter filter,
+            Map<String, Object> changes,
+            Supplier<ElementValue> creation) {
+        Has retest = new Has(filter, KeyDemand.NONE, true);
+        Operator candidates = new UnbatchOperator(
+                scope, List.of(List.of(retest)), new PageOperator(scope, input, matches.thenApply(List::of), _ -> {}));
         return new Operator() {
+            private Operator elements = candidates;
             private boolean hasMatched;
 
             @Override
             public @Nullable TraverserBatch poll(Demand demand) {
                 TraverserBatch match = elements.poll(demand);
                 if (match != null && !match.isEmpty()) {
+                    elements = hasMatched ? elements : Operators.createOperator(scope, retest, candidates);
                     hasMatched = true;
                     graph.setProperties((ElementValue) Objects.requireNonNull(match.getValue(0)), changes);
                 } else if (match != null && !hasMatched) {
@@ -255,25 +293,13 @@ final class WriteOperator implements Operator {
         };
     }
 
-    private CompletableFuture<Page<Object>> findVertices(ElementTemplate search) {
-        VertexQuery query = new VertexQuery(search.getLabels(), search.createFilters(), true, List.of());
-        CompletableFuture<Page<VertexRecord>> records = search.id() == null
-                ? reader.findVertices(query, 1)
-                : reader.readVertices(List.of(search.id()), query)
-                        .thenApply(found -> Page.ofLast(
-                                found.stream().filter(Objects::nonNull).toList()));
-        return records.thenApply(page -> page.mapPages(vertices -> vertices.stream()
-                .<Object>map(vertex -> new VertexValue(vertex.id()))
-                .toList()));
-    }
-
     /** Reads only the edges of one pair of vertices. */
-    private CompletableFuture<Page<Object>> findEdges(ElementTemplate search, ElementId source, ElementId target) {
+    private CompletableFuture<Page<Object>> findEdges(ElementFilter filter, ElementId source, ElementId target) {
         AdjacencyQuery query = new AdjacencyQuery(
                 Direction.OUT,
-                search.getLabels(),
+                filter.labels(),
                 target,
-                search.createFilters(),
+                filter.filters(),
                 null,
                 AdjacencyQuery.NO_LIMIT,
                 AdjacencyQuery.Output.EDGES,

@@ -12,14 +12,11 @@ import org.jspecify.annotations.Nullable;
 /** The literal id, label and properties of an element that a step adds or searches for. */
 public record ElementTemplate(
         @Nullable ElementId id, @Nullable String label, Map<String, Object> properties) {
-    public List<String> getLabels() {
-        return label == null ? List.of() : List.of(label);
-    }
-
-    public List<PropertyFilter> createFilters() {
+    /** Returns the test of the label and the properties. */
+    public ElementFilter createFilter() {
         List<PropertyFilter> filters = new ArrayList<>(properties.size());
         properties.forEach(
                 (key, value) -> filters.add(Objects.requireNonNull(PropertyFilters.tryTranslate(key, value))));
-        return filters;
+        return ElementFilter.ofPushdown(label == null ? List.of() : List.of(label), filters);
     }
 }

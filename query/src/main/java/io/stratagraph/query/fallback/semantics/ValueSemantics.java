@@ -24,6 +24,7 @@ public final class ValueSemantics {
         Steps.forEachStep(root, TextRewriter::rewriteStep);
         Steps.forEachStep(root, ItemRewriter::rewriteStep);
         Steps.forEachStep(root, HistoryRewriter::rewriteStep);
+        Steps.forEachStep(root, EndpointRewriter::rewriteStep);
         PathTraverserGenerator.installInto(root);
     }
 }

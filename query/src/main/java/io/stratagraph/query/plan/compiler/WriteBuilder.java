@@ -12,7 +12,6 @@ import io.stratagraph.query.plan.PlanNode.AddEdge;
 import io.stratagraph.query.plan.PlanNode.AddVertex;
 import io.stratagraph.query.plan.PlanNode.Drop;
 import io.stratagraph.query.plan.PlanNode.DropProperties;
-import io.stratagraph.query.plan.PlanNode.Has;
 import io.stratagraph.query.plan.PlanNode.Label;
 import io.stratagraph.query.plan.PlanNode.MergeEdge;
 import io.stratagraph.query.plan.PlanNode.MergeVertex;
@@ -220,13 +219,8 @@ final class WriteBuilder {
     }
 
     private List<PlanNode> buildMergeEndpoint(@Nullable Object value, Merge token, Map<Merge, Object> options) {
-        if (value != token) {
-            return builder.createLookup(Collections.singleton(value));
-        }
-        List<PlanNode> operand = builder.buildOperand(options.get(token));
-        requireSupport(
-                !operand.isEmpty() && (operand.getLast() instanceof Select || operand.getLast() instanceof Has),
-                "an endpoint option may yield a map");
-        return operand;
+        return value == token
+                ? builder.buildOperand(options.get(token))
+                : builder.createLookup(Collections.singleton(value));
     }
 }

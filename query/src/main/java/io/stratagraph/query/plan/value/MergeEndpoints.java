@@ -1,0 +1,35 @@
+package io.stratagraph.query.plan.value;
+
+import io.stratagraph.model.ElementId;
+import java.util.Map;
+import org.apache.tinkerpop.gremlin.structure.Element;
+import org.apache.tinkerpop.gremlin.structure.T;
+import org.jspecify.annotations.Nullable;
+
+/** The rules for the result of {@code option(outV)} or {@code option(inV)}, which is a vertex, an id, or a map to search by. */
+public final class MergeEndpoints {
+    private MergeEndpoints() {}
+
+    /** Refuses an entry that a search would ignore, because the edge would then join an arbitrary vertex. */
+    public static void checkSearch(Map<?, ?> search) {
+        search.forEach((key, value) -> {
+            if (!(key instanceof String
+                    || (key == T.id && findId(search) != null)
+                    || (key == T.label && value instanceof String))) {
+                throw new EvaluationException(
+                        "A map that is an endpoint of mergeE() takes only property keys, one id as T.id and a string as T.label: key="
+                                + key);
+            }
+        });
+    }
+
+    public static @Nullable ElementId findId(Map<?, ?> search) {
+        Object id = search.get(T.id);
+        return ElementId.tryConvert(id instanceof Element element ? element.id() : id);
+    }
+
+    /** The Gherkin suite specifies the message. */
+    public static EvaluationException createUnresolvedError() {
+        return new EvaluationException("Vertex id could not be resolved from mergeE");
+    }
+}
