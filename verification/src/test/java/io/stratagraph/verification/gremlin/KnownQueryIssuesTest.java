@@ -60,14 +60,12 @@ class KnownQueryIssuesTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void labelsANullAtAFilterAfterAnEarlierLabel() throws Exception {
         assertThat(http.query("g.inject(1).as('a').constant(null).limit(5).as('b')"))
                 .hasToString("[null]");
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void findsAnEndpointOfMergeEByASelectedMap() throws Exception {
         http.query("g.addV().property(id, 'endpoint')");
         assertThat(
@@ -77,7 +75,6 @@ class KnownQueryIssuesTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void emitsTheSameMatchesOfAMergeOnBothPathsIfAWriteChangesALaterOne() throws Exception {
         String reset = "g.V('first', 'second').property('stage', 1).count()";
         String write = ".mergeV([stage: 1]).V('first', 'second').property('stage', 2).count()";
@@ -90,7 +87,6 @@ class KnownQueryIssuesTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void keepsPathsWithNullAndZeroApartInABarrierOfTheFallback() throws Exception {
         assertThat(http.query("g.withSideEffect('unused', 0).inject(null, 0).constant(1).barrier().path().unfold()"))
                 .hasToString("[null,1,0,1]");

@@ -174,6 +174,55 @@ class QuerySemanticsTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            'none'                         | could not be resolved from mergeE
+            [(T.id):'none']                | could not be resolved from mergeE
+            [(T.id):'a1',region:'us']      | could not be resolved from mergeE
+            [(T.id):['a1']]                | endpoint of mergeE()
+            [region:null]                  | could not be resolved from mergeE
+            [region:['eu']]                | could not be resolved from mergeE
+            ['a1']                         | could not be resolved from mergeE
+            null                           | could not be resolved from mergeE
+            [(T.id):null]                  | endpoint of mergeE()
+            [(T.label):1]                  | endpoint of mergeE()
+            [(1):'a1']                     | endpoint of mergeE()
+            """)
+    void refusesAnEndpointOfMergeEThatNamesNoVertex(String endpoint, String expectedMessage) {
+        runScript(client, CREATE_GRAPH);
+        String steps = ".inject([end:'a4'],[end:%s])".formatted(endpoint)
+                + ".mergeE([(T.label):'e',(from):Merge.outV,(to):'a1']).option(Merge.outV,select('end'))";
+
+        for (String source : SOURCES) {
+            assertThatThrownBy(() -> runScript(client, source + steps))
+                    .as(source)
+                    .hasMessageContainingAll("INVALID_REQUEST", expectedMessage);
+        }
+        assertThat(runScript(client, "g.V('a1').inE().count()")).isEqualTo("[0]");
+    }
+
+    /** The Java driver would join the two keys again, because it decodes them as TinkerPop's paths. */
+    @Test
+    void returnsAGroupForEachOfTwoPathsWithNullAndZero() throws Exception {
+        for (String source : SOURCES) {
+            assertThat(HttpProbe.of(cluster.getEndpoint(0))
+                            .query(source + ".inject(0,null).path().groupCount()")
+                            .get(0))
+                    .as(source)
+                    .hasSize(2);
+        }
+    }
+
+    @Test
+    void keepsPathsOfTheClientWithNullAndZeroApart() {
+        Map<String, Object> bindings = Map.of(
+                "withZero", client.submit("g.inject(0).path()").one().getPath(),
+                "withNull", client.submit("g.inject(null).path()").one().getPath());
+
+        assertThat(runScript(client, "g.inject(withZero,withNull).dedup().count()", bindings))
+                .isEqualTo("[2]");
+    }
+
     @Test
     void failsForAnInvalidOperandOfARowThatReachesNoNewEdge() {
         runScript(client, CREATE_GRAPH);
