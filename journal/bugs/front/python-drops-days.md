@@ -1,12 +1,14 @@
 # The Python driver drops the days of a `timedelta`
 
-Found by an independent model that tested the real Python driver, 3.7.4 and 3.8.1. **It is open.**
+Found by an independent model that tested the real Python driver, 3.7.4 and 3.8.1.
 
-**Symptom.** `timedelta(days=30, hours=1)` is stored as `PT1H`.
+**Symptom.** `timedelta(days=30, hours=1)` was stored as `PT1H`.
 
-**Cause.** The driver's GraphBinary writer sends the field `seconds`, which excludes the days.
+**Cause.** The driver's GraphBinary writer sends the field `seconds`, which excludes the days. The source of 3.8.3 has the same fault.
 
-**Why the server has no fix.** The request has the same bytes as one for `timedelta(hours=1)`. Refusing every duration from that driver
-would break the programs whose durations are below a day.
+**Fix.** The request has the same bytes as one for `timedelta(hours=1)`, so `DriverArgumentCheck` refuses every duration that this driver sends over GraphBinary, and
+names `total_seconds()` and GraphSON. The check now also visits the value of `Cardinality.single(value)`, which it had skipped for every driver.
 
-**Test.** `KnownDriverIssuesTest.storesNoTimedeltaOfPythonWithoutItsDays` sends what the driver does, and is expected to fail. The source of 3.8.3 has the same fault.
+**Cost.** Programs whose durations are below a day must change. Release 0.3.0 left the bug open for their sake, and so stored wrong values for all others.
+
+**Test.** `DriverArgumentCheckTest.refusesADurationOfPythonOnlyOverGraphBinary` failed before. It replaces an expected failure of `KnownDriverIssuesTest`.

@@ -13,7 +13,7 @@ JavaScript gets a date before the year 100 as a `Date`, as 3.7 does.
 **Cost.** Go gets other types for those values.
 
 **Sending a negative byte as a short was undone.** A second independent model found that it changed what Go itself had written: `uint8(200)` returned as -56, also from data of 0.2.0.
-Widening such a byte on write would change its type, and no longer match the stored ones. It therefore still compares as -56, and `KnownDriverIssuesTest.comparesAByteOfGoAsUnsigned` is expected to fail.
+Widening such a byte on write would change its type, and no longer match the stored ones. It is therefore [refused](unsigned-byte-compared-as-negative.md).
 
 **That model also found** that `tree()`, `subgraph()` or a token that Go lacks closed the shared connection, which failed unrelated writes. They are now converted or refused. And a
 `big.Int` or `BigDecimal` of zero was refused, because the driver encodes it in no bytes, which the decoder now accepts.

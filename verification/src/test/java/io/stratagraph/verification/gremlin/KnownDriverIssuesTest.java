@@ -6,11 +6,9 @@ import io.netty.buffer.Unpooled;
 import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.verification.cluster.TestCluster;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.tinkerpop.gremlin.process.traversal.GraphOp;
-import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.structure.T;
 import org.apache.tinkerpop.gremlin.util.ser.GraphBinaryMessageSerializerV1;
@@ -50,33 +48,6 @@ class KnownDriverIssuesTest {
             assertThat(readFirstResults(socket, "g.inject(1).fail()"))
                     .isNotEqualTo(readFirstResults(socket, "g.inject(1).is(2)"));
         }
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void storesNoTimedeltaOfPythonWithoutItsDays() throws Exception {
-        Duration intended = Duration.ofDays(30).plusHours(1);
-        Duration encoded = intended.minusDays(intended.toDays());
-        try (PythonClient client = new PythonClient(cluster.getEndpoint(0), true, false)) {
-            client.sendBytecode(g.addV("loan").property("term", encoded).id());
-            client.readFinalMessageId();
-        }
-
-        assertThat(g.V().hasLabel("loan").values("term").toList()).isSubsetOf(intended);
-    }
-
-    /** The driver sends {@code uint8(200)} as the byte -56. */
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void comparesAByteOfGoAsUnsigned() throws Exception {
-        try (WebSocketProbe probe = new WebSocketProbe(cluster.getEndpoint(0), "app Gremlin-Go.3.8.1")) {
-            probe.submit(
-                    "bytes",
-                    g.addV("scored").property("risk", (byte) 200).asAdmin().getBytecode());
-            probe.submit("bytes", GraphOp.TX_COMMIT.getBytecode());
-        }
-
-        assertThat(g.V().has("scored", "risk", P.gt(100)).toList()).hasSize(1);
     }
 
     /** The driver's next request ends at the first final message that it reads, whatever its id. */

@@ -4,6 +4,7 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.query.language.Query;
 import io.stratagraph.query.language.Statement;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.commons.configuration2.Configuration;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import org.apache.tinkerpop.gremlin.process.traversal.Contains;
 import org.apache.tinkerpop.gremlin.process.traversal.NotP;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.strategy.TraversalStrategyProxy;
@@ -40,6 +42,8 @@ public final class DriverArgumentCheck {
 
     private final boolean overflowsDecimals;
     private final boolean wrapsSetOperands;
+    private final boolean dropsDays;
+    private final boolean hasUnsignedByte;
 
     private boolean isMutating;
 
@@ -48,6 +52,10 @@ public final class DriverArgumentCheck {
         boolean isDotNet = driver.language() == DriverProfile.Language.DOTNET;
         this.overflowsDecimals = isDotNet && isBinary;
         this.wrapsSetOperands = isDotNet && !isBinary;
+        this.dropsDays = driver.language() == DriverProfile.Language.PYTHON && isBinary;
+        // Release 3.8 made the byte of .NET signed.
+        this.hasUnsignedByte =
+                driver.language() == DriverProfile.Language.GO || (isDotNet && !driver.readsOffsetDateTime());
         this.sendsFieldsAsMap = isJavaScript;
         this.sendsLongAsMap = isJavaScript && isBinary;
         this.keepsOptionOrder = driver.language() != DriverProfile.Language.GO;
@@ -66,7 +74,7 @@ public final class DriverArgumentCheck {
     private void checkArguments(Map<?, ?> arguments) {
         Object gremlin = arguments.get(Tokens.ARGS_GREMLIN);
         if (gremlin instanceof Bytecode bytecode) {
-            checkValue(bytecode);
+            bytecode.getStepInstructions().forEach(this::checkStep);
             bytecode.getSourceInstructions().forEach(this::checkSource);
             if (sendsSetAsMap) {
                 JavaScriptSetCheck.checkBytecode(bytecode);
@@ -116,14 +124,19 @@ public final class DriverArgumentCheck {
     /** {@code isInMap} tells whether {@code value} is part of a map, which may have been a plain object. */
     private void checkValue(@Nullable Object value, boolean isInMap) {
         switch (value) {
-            case Bytecode traversal -> traversal.getStepInstructions().forEach(this::checkStep);
+            // The source instruction of a child holds the value of Cardinality.single(value) and the like.
+            case Bytecode child -> child.getInstructions().forEach(this::checkStep);
             case ConnectiveP<?> connective -> checkValue(connective.getPredicates());
             case NotP<?> negation -> checkValue(negation.negate());
             case P<?> predicate -> {
                 if (wrapsSetOperands) {
                     DotNetValues.checkMembers(predicate);
                 }
-                checkValue(predicate.getValue());
+                if (predicate.getBiPredicate() instanceof Contains && predicate.getValue() instanceof List<?> members) {
+                    members.forEach(this::checkValue);
+                } else {
+                    checkValue(predicate.getValue());
+                }
             }
             case Bytecode.Binding<?> binding -> checkValue(binding.value());
             case TraversalStrategyProxy<?> strategy -> {
@@ -131,6 +144,17 @@ public final class DriverArgumentCheck {
                 options.getKeys().forEachRemaining(name -> checkValue(options.getProperty(name)));
             }
             case BigDecimal number when overflowsDecimals -> DotNetValues.checkDecimal(number);
+            case Duration _
+            when dropsDays ->
+                throw StratagraphException.invalidRequest(
+                        "over GraphBinary, the Python driver sends a timedelta without its days; pass a number, such as its total_seconds(), or use GraphSON");
+            case Byte number
+            when hasUnsignedByte && number < 0 ->
+                throw StratagraphException.invalidRequest(
+                        "the driver sends the unsigned byte %d as the signed byte %d; pass an int16 in Go, or a short in .NET"
+                                .formatted(Byte.toUnsignedInt(number), number));
+            // The Go driver sends binary data, a []byte, as such a list, and reads it back unchanged.
+            case List<?> items when hasUnsignedByte && items.stream().allMatch(Byte.class::isInstance) -> {}
             case Collection<?> items -> items.forEach(item -> checkValue(item, isInMap));
             case Map<?, ?> map -> checkMap(map, isInMap);
             case null, default -> {}

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stratagraph.front.server.wire.WireFormatTest.Format;
 import io.stratagraph.query.language.Predicates;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +22,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
 import org.apache.tinkerpop.gremlin.process.traversal.strategy.TraversalStrategyProxy;
 import org.apache.tinkerpop.gremlin.process.traversal.strategy.decoration.OptionsStrategy;
 import org.apache.tinkerpop.gremlin.process.traversal.strategy.decoration.SubgraphStrategy;
+import org.apache.tinkerpop.gremlin.structure.VertexProperty.Cardinality;
 import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +31,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DriverArgumentCheckTest {
     private static final String JAVASCRIPT = "app Gremlin-Javascript.3.7.4";
+    private static final String PYTHON = "app Gremlin-Python.3.8.1";
     private static final String GO = "app Gremlin-Go.3.8.1";
     private static final String DOTNET = "app gremlin-dotnet.3.8.1";
 
@@ -226,5 +229,62 @@ class DriverArgumentCheckTest {
                     checkTraversal(g.withSack(EMPTY_MAP).V().constant(EMPTY_MAP));
                 })
                 .doesNotThrowAnyException();
+    }
+
+    @Test
+    void refusesADurationOfPythonOnlyOverGraphBinary() {
+        Duration term = Duration.ofHours(1);
+        for (Object gremlin : List.of(
+                g.addV().property("term", term).asAdmin().getBytecode(),
+                g.V().where(__.has("term", P.not(P.within(term)))).asAdmin().getBytecode(),
+                g.inject(List.of(Map.of("term", term))).asAdmin().getBytecode(),
+                g.withSack(term).V().asAdmin().getBytecode(),
+                createSingleValueUpdate(term),
+                "g.inject(term)")) {
+            Map<String, ?> bindings = Map.of("term", term);
+            assertThatThrownBy(() -> checkBinaryRequest(PYTHON, gremlin, bindings), "%s", gremlin)
+                    .hasMessageContaining("total_seconds()");
+            checkRequest(PYTHON, gremlin, bindings);
+            checkBinaryRequest(GO, gremlin, bindings);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {GO, "app gremlin-dotnet.3.7.4"})
+    void refusesAnUnsignedByteAbove127(String userAgent) {
+        byte risk = (byte) 200;
+        for (Object gremlin : List.of(
+                g.addV().property("risk", risk).asAdmin().getBytecode(),
+                g.V().has("risk", P.gt(risk)).asAdmin().getBytecode(),
+                g.V().has("risk", P.within(risk, (byte) 1)).asAdmin().getBytecode(),
+                g.mergeV(Map.of("risk", risk)).asAdmin().getBytecode(),
+                g.inject(List.of(Map.of("risk", risk))).asAdmin().getBytecode(),
+                g.inject(List.of(List.of("name", risk))).asAdmin().getBytecode(),
+                createSingleValueUpdate(risk),
+                "g.inject(risk)")) {
+            Map<String, ?> bindings = Map.of("risk", risk);
+            assertThatThrownBy(() -> checkBinaryRequest(userAgent, gremlin, bindings), "%s", gremlin)
+                    .hasMessageContainingAll("byte 200", "int16");
+            checkBinaryRequest(DOTNET, gremlin, bindings);
+        }
+    }
+
+    @Test
+    void acceptsASmallByteOrAByteSliceOfGo() {
+        List<Byte> digest = List.of((byte) 200, (byte) 1);
+        Bytecode bytecode = g.V().has("digest", P.eq(digest))
+                .property("risk", (byte) 127)
+                .property("digest", digest)
+                .asAdmin()
+                .getBytecode();
+
+        assertThatCode(() -> checkBinaryRequest(GO, bytecode, Map.of())).doesNotThrowAnyException();
+    }
+
+    private Bytecode createSingleValueUpdate(Object value) {
+        return g.mergeV(Map.of("name", "a"))
+                .option(Merge.onMatch, Map.of("key", Cardinality.single(value)))
+                .asAdmin()
+                .getBytecode();
     }
 }
