@@ -21,13 +21,17 @@ final class GraphCommand {
     @Command(
             name = "verify",
             description =
-                    "Compare the replicas of every partition, both halves of every edge, and every unique value and edge id with its claim. Exits with 1 on a difference, or if the front server cannot compare replicas.")
+                    "Compare the replicas of every partition, both halves of every edge, and every unique value and edge id with its claim. Exits with 1 on a difference, or if it could not compare every replica.")
     int verifyGraph(
             @Mixin EndpointOptions endpoint,
             @Mixin OutputOptions output,
             @Option(
                             names = "--require-all-replicas",
-                            description = "Also exit with 1 if a replica could not be read, as when its node is down.")
+                            negatable = true,
+                            defaultValue = "true",
+                            fallbackValue = "true",
+                            description =
+                                    "Exit with 1 if a replica could not be read, as when its node is down. On by default.")
                     boolean requiresAllReplicas)
             throws IOException, InterruptedException {
         AuditReport report =

@@ -47,11 +47,12 @@ class GraphCommandTest {
     }
 
     @Test
-    void verifyFailsForASkippedNodeOnlyIfAllReplicasAreRequired() throws IOException {
+    void verifyFailsForASkippedNodeUnlessTheUserAcceptsIt() throws IOException {
         String report = CLEAN_REPORT.formatted(REPLICAS.formatted("\"storage3\""));
 
-        assertThat(runCommand(report, "verify")).isZero();
+        assertThat(runCommand(report, "verify")).isOne();
         assertThat(runCommand(report, "verify", "--require-all-replicas")).isOne();
+        assertThat(runCommand(report, "verify", "--no-require-all-replicas")).isZero();
         assertThat(output.toString()).contains("storage3", "may be damaged").doesNotContain("No differences.");
     }
 
@@ -59,7 +60,7 @@ class GraphCommandTest {
     void verifySucceedsIfAllRequiredReplicasAgree() throws IOException {
         String report = CLEAN_REPORT.formatted(REPLICAS.formatted(""));
 
-        assertThat(runCommand(report, "verify", "--require-all-replicas")).isZero();
+        assertThat(runCommand(report, "verify")).isZero();
         assertThat(output.toString()).contains("No differences.");
     }
 
