@@ -31,7 +31,7 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init")
 final class LoadCommand implements Callable<Integer> {
     @Parameters(
-            arity = "1..*",
+            arity = "1",
             paramLabel = "FILE",
             description = "Vertex files, edge files or directories of them, in any order; plain, gzip or bzip2.")
     private List<Path> paths;

@@ -1,6 +1,9 @@
 package io.stratagraph.server;
 
 import io.stratagraph.runtime.NodeAddress;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import picocli.CommandLine;
 
 /** The parsing rules that {@code node run} shares with all other commands. */
@@ -10,17 +13,32 @@ public final class CommandSyntax {
 
     private static final char REPLACEMENT_CHARACTER = 0xFFFD;
 
+    /** A scheme and one slash, because tools that normalize paths remove the second. */
+    private static final Pattern URL_PREFIX = Pattern.compile("(?<scheme>[A-Za-z][A-Za-z0-9+.-]+):/");
+
     private CommandSyntax() {}
 
     /** Affects only the subcommands that {@code commandLine} already has. */
     public static CommandLine configureParser(CommandLine commandLine) {
         return commandLine
                 .registerConverter(NodeAddress.class, NodeAddress::parse)
+                .registerConverter(Path.class, CommandSyntax::parseLocalPath)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 // For --node-option=--tls-ca=FILE, whose value is also an option of the command.
                 .setAllowOptionsAsOptionParameters(true)
                 .setExecutionStrategy(CommandSyntax::executeCommand);
+    }
+
+    /** {@link Path#of} would take {@code s3://bucket/key} for a relative path. The error omits the rest of the URL, which may hold a password. */
+    private static Path parseLocalPath(String argument) {
+        Matcher url = URL_PREFIX.matcher(argument);
+        if (url.lookingAt()) {
+            throw new CommandLine.TypeConversionException(
+                    "a URL with scheme=%1$s is not supported; pass a local path, and write ./%1$s:/ for a directory of that name"
+                            .formatted(url.group("scheme")));
+        }
+        return Path.of(argument);
     }
 
     /** The JVM has replaced the bytes that it could not decode with U+FFFD. */
