@@ -230,7 +230,8 @@ class SnapshotJobsTest {
                 .contains("The unfinished job is `export");
         cluster.runSuccessfully("export", "--resume", export.toString());
         cluster.runSuccessfully("backup", "create", directory.resolve("backup").toString());
-        cluster.runSuccessfully("graph", "verify");
+        assertThat(cluster.runCommand("graph", "verify").exitStatus()).isOne();
+        cluster.runSuccessfully("graph", "verify", "--no-require-all-replicas");
 
         ClusterLayout layout = ClusterLayout.createSmall(1, 1, 1, 1, TestCluster.findFreeBasePort());
         try (TestCluster target = TestCluster.start(directory.resolve("target"), layout)) {
