@@ -31,10 +31,12 @@ public record ColumnNames(
         return name;
     }
 
-    /** Returns a pattern like {@link CsvRow#SYSTEM_COLUMN} that finds these names too. */
+    /** Returns a pattern like {@link CsvRow#SYSTEM_COLUMN} that finds these names too, and those of openCypher unless the id column has a plain name. */
     Pattern createHeaderPattern() {
         return CsvRow.createFieldPattern(Stream.concat(
-                        Stream.of(CsvRow.SYSTEM_NAMES),
+                        namesBySystemColumn.containsKey(CsvHeader.ID)
+                                ? Stream.of(CsvRow.SYSTEM_NAMES)
+                                : Stream.of(CsvRow.SYSTEM_NAMES, OpenCypherColumn.ID_NAMES),
                         namesBySystemColumn.values().stream().map(Pattern::quote))
                 .collect(Collectors.joining("|")));
     }

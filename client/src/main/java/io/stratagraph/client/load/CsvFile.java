@@ -147,7 +147,7 @@ final class CsvFile implements AutoCloseable {
             while (!lookaheadRows.isEmpty() || rows.hasNext()) {
                 CsvRow row = lookaheadRows.isEmpty() ? rows.next() : lookaheadRows.remove();
                 boolean isOnlyColumn = plainHeaderDetector != null && header.hasOneColumn();
-                boolean isHeader = row.isHeader()
+                boolean isHeader = header.isHeader(row)
                         || (plainHeaderDetector != null
                                 && !(isOnlyColumn && header.isEscapedValue(row))
                                 && plainHeaderDetector.isHeader(

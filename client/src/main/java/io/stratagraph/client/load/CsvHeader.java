@@ -50,6 +50,7 @@ final class CsvHeader {
     /** An export of release 0.2.0 has a type beside an id that looks rounded only if that contains {@code E+}. */
     private final boolean isExport;
 
+    private final boolean isOpenCypher;
     private final boolean isEdgeFile;
     private final boolean readsEmptyStringAsBlank;
     private final Map<String, Integer> systemPositions = new HashMap<>();
@@ -68,8 +69,17 @@ final class CsvHeader {
                 .map(name -> Objects.requireNonNullElse(name, "").strip())
                 .map(options.columnNames()::resolveName)
                 .toList();
+        this.isOpenCypher =
+                names.stream().noneMatch(ID::equalsIgnoreCase) && names.stream().anyMatch(OpenCypherColumn::isIdName);
         for (int position = 0; position < names.size(); position++) {
-            if (names.get(position).startsWith("~")) {
+            OpenCypherColumn column = isOpenCypher ? OpenCypherColumn.tryParse(names.get(position)) : null;
+            if (column != null) {
+                addSystemColumn(column.systemColumn(), position);
+                if (!column.propertyKey().isEmpty()) {
+                    addPropertyColumn(PropertyColumn.parseHeader(
+                            position, column.propertyKey() + ":String(single)", false, options));
+                }
+            } else if (names.get(position).startsWith("~")) {
                 addSystemColumn(names.get(position), position);
             }
         }
@@ -77,7 +87,11 @@ final class CsvHeader {
         for (String name : isEdgeFile() ? List.of(ID, FROM, TO) : List.of(ID)) {
             if (!systemPositions.containsKey(name)) {
                 throw invalidRequest("the header has no %s column; --%s-column names it in plain CSV"
-                        .formatted(options.columnNames().getName(name), name.substring(1)));
+                        .formatted(
+                                isOpenCypher
+                                        ? OpenCypherColumn.getName(name)
+                                        : options.columnNames().getName(name),
+                                name.substring(1)));
             }
         }
         for (int position = 0; position < names.size(); position++) {
@@ -116,6 +130,11 @@ final class CsvHeader {
     /** Returns whether {@code row} has one field, and quotes that the header lacks make it a value. */
     boolean isEscapedValue(CsvRow row) {
         return row.fields().size() == 1 && row.isFullyQuoted() && !header.isFullyQuoted();
+    }
+
+    /** Returns whether {@code row}, which follows this header, names a system column in either format that the file may have. */
+    boolean isHeader(CsvRow row) {
+        return row.isHeader() || (isOpenCypher && OpenCypherColumn.isHeader(row));
     }
 
     boolean isEdgeFile() {
@@ -159,7 +178,7 @@ final class CsvHeader {
                 .strip();
         String expectedName =
                 idName.startsWith("~") ? ID : options.columnNames().getName(ID);
-        if (!idName.equals(expectedName) && !propertyColumns.isEmpty()) {
+        if (!isOpenCypher && !idName.equals(expectedName) && !propertyColumns.isEmpty()) {
             notices.add("%s is read as %s, but property names keep their letter case: %s"
                     .formatted(
                             idName,

@@ -5,6 +5,7 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.Charset;
+import java.util.Arrays;
 import org.apache.commons.compress.archivers.zip.ZipArchiveInputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
@@ -13,7 +14,11 @@ import org.apache.commons.io.input.BOMInputStream;
 
 /** The decompressed bytes of a file, after its byte order mark, and their encoding. */
 record CsvText(InputStream bytes, Charset charset) {
-    private static final int SIGNATURE_BYTES = 4;
+    private static final int SIGNATURE_BYTES = 5;
+
+    /** The magic number, and the first byte of a page header or, without rows, of the footer. No text has that byte. */
+    private static final byte[] PARQUET_SIGNATURE = {'P', 'A', 'R', '1', 0x15};
+
     private static final int BUFFER_BYTES = 1 << 16;
 
     static CsvText open(InputStream file, Charset defaultCharset) throws IOException {
@@ -37,6 +42,10 @@ record CsvText(InputStream bytes, Charset charset) {
         if (ZipArchiveInputStream.matches(signature, signature.length)) {
             throw StratagraphException.invalidRequest(
                     "the file is a workbook or a zip archive; save it as CSV, or unpack it");
+        }
+        if (Arrays.equals(signature, PARQUET_SIGNATURE)) {
+            throw StratagraphException.invalidRequest(
+                    "the file is in the Parquet format, which is not supported; convert it to CSV");
         }
         if (GzipCompressorInputStream.matches(signature, signature.length)) {
             // The JDK's stream takes a damaged header of a later member for the end of the file.

@@ -64,6 +64,8 @@ class CsvLoaderTest {
     @ValueSource(
             strings = {
                 PLAIN,
+                ":ID,:LABEL,name:String,age:Int\nv1,person,Zoë,29\nv2,person,,3\n",
+                "\":ID\";\":LABEL\";\"name\";age:Int\nv1;person;Zoë;29\n:ID;:LABEL;name;age:Int\nv2;person;;3\n",
                 "~id,~label,name,age:Int\nv1,person,Zoë,29\n\uFEFF~ID, ~label,name:String,age:int\nv2,person,,3\n",
                 "\"~id\",\"~label\",\"name\",\"age:Int\"\nv1,person,Zoë,29\n\uFEFF\"~id\",\"~label\",\"name\",\"age:Int\"\nv2,person,,3",
                 "~id,~label,name(set),age:Int,,\nv1,person;,Zoë,29\nv2,person;person,,3,\n",
@@ -79,6 +81,42 @@ class CsvLoaderTest {
     void readsEverySpellingAsTheSameGraph(String text) throws Exception {
         assertThat(loadFiles(text.getBytes(UTF_8)).badRows()).isEmpty();
         assertThat(loadedRows).isEqualTo(PLAIN_ROWS);
+    }
+
+    @Test
+    void readsTheVerticesAndEdgesOfOpenCypherFiles() throws Exception {
+        loadFiles(
+                ":TYPE,:START_ID,:END_ID,:ID,cents:Int\npaid,v1,v2,e1,5\n".getBytes(UTF_8),
+                ":LABEL,name:ID\nperson,v1\n".getBytes(UTF_8));
+
+        EdgeKey key = new EdgeKey(ElementId.of("v1"), "paid", ElementId.of("v2"), ElementId.of("e1"), true);
+        assertThat(loadedRows)
+                .containsExactly(
+                        new VertexRow(ElementId.of("v1"), "person", List.of(new Property("name", List.of("v1"), true))),
+                        new LoadRow.EdgeRow(new EdgeRecord(key, Map.of("cents", 5))));
+    }
+
+    @Test
+    void readsAnOpenCypherNameInAGremlinFileAsAValue() throws Exception {
+        loadFiles("~id,kind\nv1,:ID\n".getBytes(UTF_8));
+
+        assertThat(loadedRows)
+                .containsExactly(new VertexRow(ElementId.of("v1"), null, List.of(createSet("kind", ":ID"))));
+    }
+
+    static Stream<Arguments> listUnsupportedFiles() {
+        return Stream.of(
+                Arguments.of(":ID(person),:LABEL\n1,person\n", "has an id space"),
+                Arguments.of(":ID,:START_ID(person),:END_ID(shop)\ne1,1,1\n", "has an id space"),
+                Arguments.of(":START_ID,:END_ID,:TYPE\n1,2,paid\n", "the header has no :ID column"),
+                Arguments.of(":ID,:LABEL\n1,person\n:ID,:START_ID,:END_ID\n", "a header that differs"),
+                Arguments.of("PAR1\025\004\025\300\001", "Parquet format, which is not supported"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listUnsupportedFiles")
+    void namesWhatItDoesNotSupport(String content, String expectedMessage) {
+        assertThatThrownBy(() -> loadFiles(content.getBytes(ISO_8859_1))).hasMessageContaining(expectedMessage);
     }
 
     @Test
