@@ -13,7 +13,7 @@ final class NumberLiterals {
     private static final Pattern INTEGER = Pattern.compile(
             "(?i)[+-]?(?:(?!0)" + DIGITS + "|0(?:[0-7_]*[0-7])?|0x[\\da-f](?:[\\da-f_]*[\\da-f])?)[bsinl]?");
     private static final Pattern DECIMAL =
-            Pattern.compile("(?i)[+-]?" + DIGITS + "(?=[.efdm])(?:\\." + DIGITS + ")?(?:e[+-]?" + DIGITS + ")?[fdm]?");
+            Pattern.compile("(?i)[+-]?(?:%1$s(?=[efdm])|(?:%1$s)?\\.%1$s)(?:e[+-]?%1$s)?[fdm]?".formatted(DIGITS));
 
     private NumberLiterals() {}
 

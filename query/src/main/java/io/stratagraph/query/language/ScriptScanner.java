@@ -81,7 +81,7 @@ final class ScriptScanner {
 
     boolean isAtNumber() {
         int next = peek();
-        return isDigit(next) || next == '-' || next == '+';
+        return isDigit(next) || next == '-' || next == '+' || (next == '.' && isDigitAt(position + 1));
     }
 
     String readIdentifier() {
@@ -143,12 +143,16 @@ final class ScriptScanner {
     private boolean continuesNumber(int start) {
         char next = text.charAt(position);
         if (next == '.') {
-            return position + 1 < text.length() && isDigit(text.charAt(position + 1));
+            return isDigitAt(position + 1);
         }
         if (next == '-' || next == '+') {
             return position > start + 1 && Character.toLowerCase(text.charAt(position - 1)) == 'e';
         }
         return next == '_' || Character.isLetterOrDigit(next);
+    }
+
+    private boolean isDigitAt(int index) {
+        return index < text.length() && isDigit(text.charAt(index));
     }
 
     private static boolean isLineEnd(char character) {

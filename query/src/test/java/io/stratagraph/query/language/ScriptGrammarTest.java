@@ -59,6 +59,9 @@ class ScriptGrammarTest {
     /** {@code has(key, traversal)} keeps its meaning of 3.7. In 3.8 it compares with the traversal, and matches nothing. */
     private static final Pattern LEGACY_HAS = Pattern.compile("has\\[\\S*, \\[]\\[");
 
+    /** The position of the zero that later grammars than 3.8.1 let {@code .5} omit. */
+    private static final Pattern OMITTED_ZERO = Pattern.compile("(?<=^g\\.inject\\([+-]?)(?=\\.\\d)");
+
     /** The description of a traversal, or why there is none. */
     private record Outcome(String description, RuntimeException failure) {
         static Outcome of(Supplier<Traversal<?, ?>> parser) {
@@ -143,7 +146,8 @@ class ScriptGrammarTest {
 
     private static Traversal<?, ?> parseWithAntlr(Script script) {
         var visitor = new GremlinAntlrToJava(G, new VariableResolver.DirectVariableResolver(script.bindings()));
-        return (Traversal<?, ?>) GremlinQueryParser.parse(script.text(), visitor);
+        return (Traversal<?, ?>)
+                GremlinQueryParser.parse(OMITTED_ZERO.matcher(script.text()).replaceAll("0"), visitor);
     }
 
     private static Traversal<?, ?> parseWithScriptParser(Script script) {

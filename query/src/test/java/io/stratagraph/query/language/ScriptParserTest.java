@@ -44,6 +44,8 @@ class ScriptParserTest {
 
     @ParameterizedTest
     @CsvSource(delimiterString = " => ", quoteCharacter = '"', textBlock = """
+            g.inject(.5, -.5f, +.2_5m, .5e-1, [.5: .5]) => g.inject(0.5, -0.5f, 0.25m, 0.05, [0.5: 0.5])
+            g.V().has('risk', between(.1,.9)) => g.V().has('risk', between(0.1, 0.9))
             g.V().none() => g.V().discard()
             g.V().iterate() => g.V().discard()
             g.V().store('x').by('name').out() => g.V().local(aggregate('x').by('name')).out()
