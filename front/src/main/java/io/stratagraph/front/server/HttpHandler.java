@@ -236,9 +236,10 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
         private void runQuery(Login login) {
             WireFormat format = negotiateFormat(request.headers().get(HttpHeaderNames.ACCEPT));
             if (format == null) {
-                sendFailure(ClientError.invalidHttpRequest(
-                        HttpResponseStatus.NOT_ACCEPTABLE,
-                        "no type in the Accept header is supported; use GraphSON 3 or GraphBinary 1"));
+                sendFailure(
+                        ClientError.invalidHttpRequest(
+                                HttpResponseStatus.NOT_ACCEPTABLE,
+                                "no type in the Accept header is supported; use GraphSON 3 or GraphBinary 1, or a TinkerPop driver of 3.7 or 3.8 for Java, JavaScript, Python, Go or .NET. The drivers of TinkerPop 4 are not supported"));
                 return;
             }
             dispatchQuery(login, format, this::decodeQuery);

@@ -177,4 +177,12 @@ class NeptuneToolsTest {
                         false);
         return http.post("/gremlin/" + kind, JSON.writeValueAsString(body));
     }
+
+    @Test
+    void namesTheSupportedDriversToADriverOfTinkerPop4() throws Exception {
+        HttpResponse<String> response = http.postScript("g.inject(1)", "Accept", "application/vnd.graphbinary-v4.0");
+
+        assertThat(response.statusCode()).isEqualTo(406);
+        assertThat(response.body()).contains("driver of 3.7 or 3.8", "TinkerPop 4");
+    }
 }
