@@ -1,4 +1,4 @@
-# A restarted front server followed decommissioned nodes (fixed in part)
+# A restarted front server followed decommissioned nodes
 
 Found by an independent model that tested the [earlier fix](decommissioned-majority-returns.md).
 
@@ -12,7 +12,7 @@ decommission when it stopped.
 **Fix.** Front servers and index nodes store the names of lost and removed nodes, with the cluster id, in `files/expelled-nodes`. The
 systemd unit and local clusters already gave every front server a `--data-directory`, which it had ignored.
 
-**What stays open.** A front server that has no such file: it is new, has no directory, or was down during the decommission. The nodes were
+**What stayed open in 0.3.0,** until the [deferred resume](../../decisions/deferred-resume.md) took the first option below. A front server that has no such file: it is new, has no directory, or was down during the decommission. The nodes were
 down when they were decommissioned, so they stored nothing about it, and a command that waited for them would never end. That front
 server and the two nodes thus have exactly the state and the messages of a cluster whose third voter is down, which must serve. Each
 of these options gives up that promise:
@@ -31,4 +31,4 @@ deterministic, so they either serve in both runs or in neither. `DataLossConsent
 **Cost.** A front server now writes to its `--data-directory`, [if it can](front-exits-on-unusable-directory.md). One synced write per change of a decommission.
 
 **Tests.** `restartedFrontServerIgnoresADecommissionedMajority` in `DataLossConsentTest`, which fails without the file, and on real processes in `MajorityLossTest`.
-`front_follows_decommissioned_nodes.py` shows the open case, and passes with `--keep-directory`.
+`RestartedMetadataMajorityTest` covers a front server without the file.

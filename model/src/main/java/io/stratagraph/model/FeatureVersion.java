@@ -40,6 +40,11 @@ public enum FeatureVersion {
         return includes(ONLINE_GROWTH);
     }
 
+    /** Returns whether no metadata replica is active by its restart record alone. */
+    public boolean hasDeferredResume() {
+        return includes(ONLINE_GROWTH);
+    }
+
     /** Returns whether the schema may turn on the change feed. */
     public boolean hasChangeFeed() {
         return includes(ONLINE_GROWTH);

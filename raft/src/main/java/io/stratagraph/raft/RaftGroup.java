@@ -61,6 +61,15 @@ public interface RaftGroup {
      */
     boolean hasRejoined();
 
+    /** Returns whether this replica would be active by its restart record, but for {@link StateMachine#defersResume}. */
+    boolean isResumeDeferred();
+
+    /**
+     * Ends a deferred resume, because the replica of {@code nodeName} is active in {@code voterTerm} and does not owe that to
+     * its restart record alone. Has no effect if that term is of another epoch.
+     */
+    void resumeBesideVoter(String nodeName, long voterTerm);
+
     /** Declares that the group is meant to have one voter, which may then resume after a reboot although data loss was once accepted. */
     void allowSoleVoter();
 

@@ -51,6 +51,16 @@ public interface StateMachine {
         return true;
     }
 
+    /**
+     * Returns whether a restart record alone is insufficient to make the replica active. A record proves that the disk is
+     * current, but not that the operator has not replaced this replica and a majority with it while they were stopped. A
+     * deferred resume completes when the replica follows a leader, takes part in a vote, which without an active majority
+     * needs all voters, or gets {@link RaftGroup#resumeBesideVoter}.
+     */
+    default boolean defersResume() {
+        return false;
+    }
+
     /** This replica leads {@code term} and has applied every entry of earlier terms. */
     void onLeaderReady(long term);
 

@@ -180,6 +180,7 @@ final class Elector {
         }
         election = null;
         restartTimer(candidate);
+        replica.completeResume("a candidate has won its pre-vote");
         VoteResponse grant = createResponse(false, true);
         saveVote(
                 candidate,
@@ -273,6 +274,7 @@ final class Elector {
 
     private void startVote(Election vote) {
         replica.observeTerm(vote.getTerm());
+        replica.completeResume("all voters have granted its pre-vote");
         election = vote;
         lastContact = null;
         preVoteAttemptCount = 0;

@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
  * incarnation and that is either committed by active replicas (rejoin) or stored by all voters of the unanimous election
  * that it follows. It is recovering again once a later entry lists another incarnation of its node, and its messages do
  * not count as active for any replica whose log has such an entry. A replaced process that still runs is thus harmless.
- * Only a {@link RestartRecord} that the disk matches lets a new process continue an active incarnation.
+ * Only a {@link RestartRecord} that the disk matches lets a new process continue an active incarnation. If that resume is
+ * <em>deferred</em>, the replica reports itself as recovering until it learns that the group has not continued without it.
  *
  * <p>When the operator accepts data loss, the group continues in a higher epoch (see {@link Terms}) with the log of one
  * survivor. A replica whose committed entries are not a prefix of that log discards its log and its state.
@@ -64,6 +65,9 @@ public final class Replica {
 
     /** Set from a resume until this replica leads, or has stored what its leader has committed. */
     private boolean isResuming;
+
+    /** Hides the activation from the group. Invariant: implies {@code activationIndex > 0}, and no leader or follower role. */
+    private boolean isResumeDeferred;
 
     /** Invariant: {@code baseIndex <= commitIndex <= lastIndex}. */
     private long commitIndex;
@@ -104,11 +108,16 @@ public final class Replica {
         this.elector = new Elector(this, log, effects, waivers);
     }
 
-    /** Continues the active incarnation of an earlier process as a follower, if the log is current. Precedes every event. */
-    public void tryResume(RestartRecord record) {
+    /**
+     * Continues the active incarnation of an earlier process as a follower, if the log is current. Precedes every event.
+     *
+     * @param isDeferred see {@link io.stratagraph.raft.StateMachine#defersResume}
+     */
+    public void tryResume(RestartRecord record, boolean isDeferred) {
         if (record.canResumeWith(name, log)) {
             incarnation = record.incarnation();
             isResuming = true;
+            isResumeDeferred = isDeferred;
             elector.delayFirstCampaign();
             setActivationIndex(record.activationIndex(), "its disk matches the restart record");
         } else {
@@ -120,6 +129,25 @@ public final class Replica {
                     log.getLastIndex(),
                     record);
         }
+    }
+
+    /** See {@link io.stratagraph.raft.RaftGroup#resumeBesideVoter}. */
+    public void resumeBesideVoter(String voter, long voterTerm) {
+        if (Terms.getEpoch(voterTerm) == Terms.getEpoch(getTerm())) {
+            completeResume("the process of voter=%s has kept running".formatted(voter));
+        }
+    }
+
+    /** Has no effect unless the resume is deferred. */
+    void completeResume(String cause) {
+        if (isResumeDeferred) {
+            isResumeDeferred = false;
+            logActivation(cause);
+        }
+    }
+
+    public boolean isResumeDeferred() {
+        return isResumeDeferred;
     }
 
     public void receive(String sender, Message message) {
@@ -322,7 +350,7 @@ public final class Replica {
     }
 
     public boolean isActive() {
-        return activationIndex > 0;
+        return getActivationIndex() > 0;
     }
 
     /** See {@link io.stratagraph.raft.RaftGroup#hasRejoined}. */
@@ -347,6 +375,11 @@ public final class Replica {
     }
 
     public long getActivationIndex() {
+        return isResumeDeferred ? 0 : activationIndex;
+    }
+
+    /** Returns the activation for the restart record, which a deferred resume keeps. */
+    public long getRecordedActivationIndex() {
         return activationIndex;
     }
 
@@ -419,7 +452,7 @@ public final class Replica {
     boolean countsAsIntact() {
         boolean isSoleSurvivor =
                 Terms.getEpoch(getTerm()) > 0 && configuration.voters().size() == 1;
-        return log.getHardState().isIntact() && (isActive() || isSoleVoterAllowed || !isSoleSurvivor);
+        return log.getHardState().isIntact() && (activationIndex > 0 || isSoleVoterAllowed || !isSoleSurvivor);
     }
 
     boolean isInstallingSnapshot() {
@@ -526,6 +559,7 @@ public final class Replica {
                     "Group %d has two leaders in term=%d: %s and %s".formatted(groupId, term, name, sender));
         }
         if (follower == null) {
+            completeResume("it follows a leader");
             follower = new Follower(this, log, effects, sender, senderIncarnation);
         }
         return follower;
@@ -544,7 +578,7 @@ public final class Replica {
 
     private void discardHistory() {
         // Otherwise the leader relies on nothing here, and may be waiting for this very incarnation to store its log.
-        if (isActive() || (follower != null && follower.hasAcceptedEntries())) {
+        if (activationIndex > 0 || (follower != null && follower.hasAcceptedEntries())) {
             incarnation++;
             follower = null;
         }
@@ -565,16 +599,18 @@ public final class Replica {
 
     private void setActivationIndex(long index, String cause) {
         if (index != activationIndex) {
-            LOG.info(
-                    "The replica of group {} on {} is {} in term={}: {}",
-                    groupId,
-                    name,
-                    index > 0 ? "active" : "recovering",
-                    getTerm(),
-                    cause);
             activationIndex = index;
+            isResumeDeferred = isResumeDeferred && index > 0;
+            logActivation(cause);
             effects.onActivationChanged(index);
         }
+    }
+
+    private void logActivation(String cause) {
+        String state = isResumeDeferred
+                ? "waiting for a running voter or for all voters"
+                : isActive() ? "active" : "recovering";
+        LOG.info("The replica of group {} on {} is {} in term={}: {}", groupId, name, state, getTerm(), cause);
     }
 
     private void reloadMembers() {

@@ -78,10 +78,12 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
                 this);
         this.snapshotReceiver = new SnapshotReceiver(replica, stateMachine);
         this.applier = new EntryApplier(this, host, runtime.getLoop(), log, stateMachine);
-        host.getRestartRecords().readRecord(getGroupId()).ifPresent(replica::tryResume);
-        updateRestartRecord(replica.getActivationIndex());
+        host.getRestartRecords()
+                .readRecord(getGroupId())
+                .ifPresent(record -> replica.tryResume(record, stateMachine.defersResume()));
+        updateRestartRecord(replica.getRecordedActivationIndex());
         log.setSyncListener(() -> {
-            updateRestartRecord(getActivationIndex());
+            updateRestartRecord(isClosed ? 0 : replica.getRecordedActivationIndex());
             advanceCommitIndex();
             requestFlush();
         });
@@ -148,6 +150,16 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
     @Override
     public boolean hasRejoined() {
         return !isClosed && replica.hasRejoined();
+    }
+
+    @Override
+    public boolean isResumeDeferred() {
+        return !isClosed && replica.isResumeDeferred();
+    }
+
+    @Override
+    public void resumeBesideVoter(String nodeName, long voterTerm) {
+        replica.resumeBesideVoter(nodeName, voterTerm);
     }
 
     @Override

@@ -60,6 +60,7 @@ final class MetadataReplica implements StateMachine {
         if ((map.isPlaced() ? map.replicaCount() : view.getConfig().shape().replicaCount()) == 1) {
             group.allowSoleVoter();
         }
+        new RunningVoterProbe(runtime, view, group).probeVoters();
     }
 
     RaftGroup getGroup() {
@@ -136,6 +137,12 @@ final class MetadataReplica implements StateMachine {
     @Override
     public void onUnanimousElection(long index, UnanimousElection election) {
         state = state.applyUnanimousElection(election);
+    }
+
+    /** A data partition needs no such rule, because a node opens it only under a confirmed cluster map. */
+    @Override
+    public boolean defersResume() {
+        return true;
     }
 
     @Override

@@ -282,7 +282,7 @@ class DataLossConsentTest {
                 .addInterceptor(message -> isNoticeLost && message.getMethod().id() == EXPEL_NODE_METHOD_ID);
         cluster.machines.get("storage3").kill();
         cluster.machines.get("storage4").kill();
-        lostNames.forEach(cluster::startNode);
+        lostNames.forEach(cluster::startNodeWithoutDeferredResume);
         cluster.simulation.runFor(Duration.ofSeconds(5));
         cluster.startNode("storage4");
         cluster.simulation.runFor(Duration.ofSeconds(8));
@@ -309,7 +309,7 @@ class DataLossConsentTest {
                 .addInterceptor(message -> message.getMethod().id() == EXPEL_NODE_METHOD_ID);
         memberNames.forEach(name -> cluster.machines.get(name).crash());
         front.crash();
-        lostNames.forEach(cluster::startNode);
+        lostNames.forEach(cluster::startNodeWithoutDeferredResume);
         ClusterView view = cluster.startFront(front);
         ClusterView viewWithoutFile = cluster.createView("front3");
         viewWithoutFile.start();
@@ -324,28 +324,13 @@ class DataLossConsentTest {
         assertThat(view.getMap().decommissions()).isEqualTo(decommissions);
     }
 
-    /** The two nodes and the front server have the same inputs as when a decommission has happened while the two were down. */
-    @Test
-    void restartedMajorityServesANewFrontServerWhileTheThirdVoterIsDown() {
-        startCluster(3);
-        List<String> names = List.of("storage1", "storage2");
-        names.forEach(name -> cluster.machines.get(name).kill());
-        crashNodes("storage3");
-
-        names.forEach(cluster::startNode);
-        ClusterView view = cluster.startFront(cluster.simulation.addNode("front2"));
-        cluster.simulation.runFor(Duration.ofSeconds(10));
-
-        assertThat(cluster.simulation.await(view.getSnapshotTimestamp())).isPositive();
-    }
-
     @Test
     void runningFrontServerStopsADecommissionedMajorityWhileNoMemberRuns() {
         startCluster(3);
         List<String> lostNames = replaceKilledMajority();
         crashNodes("storage3", "storage4", "storage5");
 
-        lostNames.forEach(cluster::startNode);
+        lostNames.forEach(cluster::startNodeWithoutDeferredResume);
         cluster.simulation.runFor(Duration.ofSeconds(10));
 
         assertThat(lostNames).noneMatch(name -> cluster.machines.get(name).isRunning());
@@ -483,13 +468,7 @@ class DataLossConsentTest {
     /** Returns the names of the decommissioned nodes, whose disks and restart records are intact. */
     private List<String> replaceKilledMajority() {
         List<String> lostNames = List.of("storage1", "storage2");
-        lostNames.forEach(name -> cluster.machines.get(name).kill());
-        cluster.simulation.runFor(Duration.ofSeconds(5));
-        cluster.acceptDataLoss("storage1", "storage2");
-        cluster.addNode();
-        cluster.addNode();
-        cluster.decommission("storage1", "storage2");
-        cluster.waitUntilSettled();
+        cluster.replaceKilledMajority(lostNames);
         return lostNames;
     }
 

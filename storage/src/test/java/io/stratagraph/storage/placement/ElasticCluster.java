@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.ErrorCode;
+import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.VersionRange;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.VertexQuery;
@@ -54,8 +56,13 @@ final class ElasticCluster {
     final Simulation simulation;
     final Map<String, SimulatedNode> machines = new LinkedHashMap<>();
     final Map<String, StorageNode> storageNodes = new LinkedHashMap<>();
+
+    /** The first front server and the index nodes. */
+    final List<SimulatedNode> clientMachines = new ArrayList<>();
+
     private final Map<String, NodeAddress> metadataVoters = new LinkedHashMap<>();
     private final ClusterShape shape;
+    private final VersionRange featureVersions;
     private final List<ElementId> acknowledgedIds = new ArrayList<>();
     private final NodeRuntime clientRuntime;
     final ClusterView view;
@@ -65,6 +72,11 @@ final class ElasticCluster {
     private long longestCommitGapNanos;
 
     ElasticCluster(long seed, int storageCount, int replicaCount) {
+        this(seed, storageCount, replicaCount, FeatureVersion.LATEST);
+    }
+
+    ElasticCluster(long seed, int storageCount, int replicaCount, FeatureVersion featureVersion) {
+        featureVersions = new VersionRange(FeatureVersion.SUPPORTED.min(), featureVersion.getNumber());
         simulation = new Simulation(seed);
         shape = ClusterShape.of(storageCount, 1, replicaCount);
         List<SimulatedNode> initial =
@@ -74,6 +86,7 @@ final class ElasticCluster {
         initial.forEach(node -> startNode(node.getName()));
         addIndexNode("index1");
         SimulatedNode front = simulation.addNode("front1");
+        clientMachines.add(front);
         clientRuntime = front.start();
         view = new ClusterView(clientRuntime, createConfig(front, NodeRole.FRONT));
         coordinator = new CommitCoordinator(clientRuntime, view);
@@ -96,6 +109,7 @@ final class ElasticCluster {
 
     void addIndexNode(String name) {
         SimulatedNode index = simulation.addNode(name);
+        clientMachines.add(index);
         new ClusterView(index.start(), createConfig(index, NodeRole.INDEX)).start(() -> NodeStatus.of(true));
     }
 
@@ -109,6 +123,23 @@ final class ElasticCluster {
                 REBUILD_DELAY);
         storageNodes.put(name, node);
         node.start();
+    }
+
+    /** Starts the node as release 0.3.0 does, whose metadata replica is active by its restart record alone. */
+    void startNodeWithoutDeferredResume(String name) {
+        startNode(name);
+        RaftGroup group = storageNodes.get(name).getRaftHost().getGroup(ClusterMap.METADATA_PARTITION);
+        group.resumeBesideVoter(name, group.getTerm());
+    }
+
+    /** Kills, decommissions and replaces the nodes, whose disks and restart records stay intact. */
+    void replaceKilledMajority(List<String> names) {
+        names.forEach(name -> machines.get(name).kill());
+        simulation.runFor(Duration.ofSeconds(5));
+        acceptDataLoss(names.toArray(String[]::new));
+        names.forEach(_ -> addNode());
+        decommission(names.toArray(String[]::new));
+        waitUntilSettled();
     }
 
     /** Starts a process with an empty disk and the name of a running node, and returns its machine. */
@@ -292,6 +323,6 @@ final class ElasticCluster {
 
     private NodeConfig createConfig(String name, SimulatedNode node, NodeRole role) {
         NodeInfo info = new NodeInfo(name, role, node.getAddress(), node.getAddress(), "");
-        return new NodeConfig(info, metadataVoters, shape, 16 << 20);
+        return new NodeConfig(info, metadataVoters, shape, 16 << 20, featureVersions);
     }
 }

@@ -7,7 +7,6 @@ import io.stratagraph.client.AdminClient;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
@@ -53,37 +52,25 @@ class KnownStorageIssuesTest {
         }
     }
 
-    /** A memory snapshot restores a data directory together with its restart record. */
+    /** No known issue: the restarted majority is that of the metadata partition, so it waits. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void losesNoWriteWhenOneMachineReturnsFromAMemorySnapshot() throws Exception {
+        try (TestCluster test = startCluster(3)) {
+            restartWithoutLastWrites(test, "storage1", "storage2", "storage3");
+
+            MajorityLossTest.waitForStatus(test, "run `node decommission storage1`");
+
+            assertThat(test.runCommand("query", "g.V().count()").errorOutput()).startsWith("RETRYABLE");
+        }
+    }
+
     @Test
     @EnabledOnOs(OS.LINUX)
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void losesNoWriteWhenOneMachineReturnsFromAMemorySnapshot() throws Exception {
-        try (TestCluster test = startCluster(3);
-                DirectoryStream<Path> records = Files.newDirectoryStream(
-                        Path.of("/dev/shm"),
-                        "stratagraph-%s-storage2-*"
-                                .formatted(new AdminClient(test.getEndpoint(0))
-                                        .bindToCluster()
-                                        .getClusterId()))) {
-            LocalCluster cluster = test.getCluster();
-            Path dataDirectory =
-                    cluster.getDirectory().resolve(cluster.getNode("storage2").dataDirectory());
-            Path restartRecord = records.iterator().next();
-            cluster.stopNode("storage2");
-            PathUtils.copyDirectory(dataDirectory, Files.createDirectory(directory.resolve("snapshot")));
-            byte[] oldRecord = Files.readAllBytes(restartRecord);
-            cluster.startNode("storage2");
-            cluster.killNode("storage3");
-            test.connect(0).addV().iterate();
-            cluster.killNode("storage1");
-            cluster.killNode("storage2");
-
-            PathUtils.deleteDirectory(dataDirectory);
-            Files.move(directory.resolve("snapshot"), dataDirectory);
-            Files.write(restartRecord, oldRecord);
-            for (String name : List.of("storage2", "storage3")) {
-                cluster.launchNode(name);
-            }
+    void losesNoWriteOfADataPartitionWhenOneMachineReturnsFromAMemorySnapshot() throws Exception {
+        try (TestCluster test = startCluster(5)) {
+            restartWithoutLastWrites(test, "storage3", "storage4", "storage5");
 
             long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(2);
             String count = "";
@@ -91,7 +78,7 @@ class KnownStorageIssuesTest {
                 Thread.sleep(200);
                 count = test.runCommand("query", "g.V().count()").output().strip();
             }
-            assertThat(count).isNotEqualTo("0");
+            assertThat(count).isIn("", "200");
         }
     }
 
@@ -112,6 +99,42 @@ class KnownStorageIssuesTest {
                             .errorOutput())
                     .startsWith("INVALID_REQUEST");
         }
+    }
+
+    /**
+     * Writes 200 vertices while {@code laggingName} is down, and then leaves {@code stoppedName} down. {@code restoredName} returns as
+     * from a memory snapshot, which restores a data directory together with its restart record.
+     */
+    private void restartWithoutLastWrites(TestCluster test, String stoppedName, String restoredName, String laggingName)
+            throws Exception {
+        LocalCluster cluster = test.getCluster();
+        Path dataDirectory =
+                cluster.getDirectory().resolve(cluster.getNode(restoredName).dataDirectory());
+        Path restartRecord;
+        try (DirectoryStream<Path> records = Files.newDirectoryStream(
+                Path.of("/dev/shm"),
+                "stratagraph-%s-%s-*"
+                        .formatted(
+                                new AdminClient(test.getEndpoint(0))
+                                        .bindToCluster()
+                                        .getClusterId(),
+                                restoredName))) {
+            restartRecord = records.iterator().next();
+        }
+        cluster.stopNode(restoredName);
+        PathUtils.copyDirectory(dataDirectory, Files.createDirectory(directory.resolve("snapshot")));
+        byte[] oldRecord = Files.readAllBytes(restartRecord);
+        cluster.startNode(restoredName);
+        cluster.killNode(laggingName);
+        test.connect(0).addV().repeat(__.addV()).times(199).iterate();
+        cluster.killNode(stoppedName);
+        cluster.killNode(restoredName);
+
+        PathUtils.deleteDirectory(dataDirectory);
+        Files.move(directory.resolve("snapshot"), dataDirectory);
+        Files.write(restartRecord, oldRecord);
+        cluster.launchNode(restoredName);
+        cluster.launchNode(laggingName);
     }
 
     private TestCluster startCluster(int storageCount) throws Exception {
