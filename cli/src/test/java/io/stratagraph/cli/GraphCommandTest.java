@@ -67,7 +67,13 @@ class GraphCommandTest {
     /** Runs the command against a server that responds with {@code report}, and returns the exit status. */
     private int runCommand(String report, String subcommand, String... options) throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
-        Map.of("graph/" + subcommand, report, "cluster/id", "0123456789abcdef", "status", "{\"nodes\": []}")
+        Map.of(
+                        "graph/" + subcommand,
+                        report,
+                        "cluster/id",
+                        "0123456789abcdef",
+                        "status",
+                        "{\"feature_version\": 4, \"nodes\": []}")
                 .forEach((operation, response) -> server.createContext("/admin/" + operation, exchange -> {
                     try (exchange) {
                         exchange.sendResponseHeaders(200, 0);

@@ -306,7 +306,7 @@ public final class AdminClient {
 
     /**
      * Sends {@code requestCount} requests at once, since leases that are collected in turn can all expire within one rotation of a load
-     * balancer. They ask for the cluster id, because release 0.2.0 runs a request without a lease.
+     * balancer. They ask for the cluster id, which has no effect.
      */
     private List<String> fetchLeases(int requestCount) {
         HttpRequest request = createRequest(

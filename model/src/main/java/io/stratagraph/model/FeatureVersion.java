@@ -18,7 +18,10 @@ public enum FeatureVersion {
     /** The highest version that this release supports. */
     public static final FeatureVersion LATEST = ONLINE_GROWTH;
 
-    /** The numbers of the versions under which this release runs. Nodes exchange numbers, which an older release can decode. */
+    /** The lowest version under which this release serves. Its metadata leader raises an earlier one first. */
+    public static final FeatureVersion OLDEST_SERVED = SEARCH_VALIDATION;
+
+    /** The numbers of the versions whose data this release opens. Nodes exchange numbers, which an older release can decode. */
     public static final VersionRange SUPPORTED = new VersionRange(INITIAL.getNumber(), LATEST.getNumber());
 
     public static FeatureVersion fromNumber(int number) {

@@ -15,8 +15,7 @@ import java.util.stream.Stream;
 /**
  * Makes concurrent upserts with the same match conflict, however they are spelled. Performs no I/O.
  *
- * <p>Before {@code FeatureVersion.SEARCH_VALIDATION}, storage validates no search, and a transaction from that time can overlap a later
- * one. So under every version, a transaction that creates an element which one of its own searches
+ * <p>Independently of the validation of searches, a transaction that creates an element which one of its own searches
  * could have found validates and removes the claim of that {@link MatchIndex match}. The claim is never stored, but its
  * removal has a version in the undo log of every replica. A transaction with an older snapshot therefore fails
  * validation even after the locks are released, and its next attempt finds the element.

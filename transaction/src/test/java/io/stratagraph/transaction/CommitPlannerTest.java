@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.ClaimKey;
@@ -119,6 +120,7 @@ class CommitPlannerTest {
         List<String> names = List.of("a");
         ClusterMap map = ClusterMap.EMPTY
                 .withVersion(1)
+                .withFeatureVersion(FeatureVersion.LATEST)
                 .withSchema(SCHEMA)
                 .withSlots(SlotTable.divideEvenly(1))
                 .withPlacements(

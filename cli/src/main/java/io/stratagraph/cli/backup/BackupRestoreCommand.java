@@ -4,7 +4,6 @@ import io.stratagraph.cli.options.EndpointOptions;
 import io.stratagraph.cli.options.OutputOptions;
 import io.stratagraph.client.AdminClient;
 import io.stratagraph.client.FrontServers;
-import io.stratagraph.client.Retries;
 import io.stratagraph.client.backup.BackupDirectory;
 import io.stratagraph.client.backup.BackupManifest;
 import io.stratagraph.client.backup.ElementDigest;
@@ -16,8 +15,6 @@ import io.stratagraph.client.load.ServerDiscovery;
 import io.stratagraph.client.schema.SchemaClient;
 import io.stratagraph.client.snapshot.ClusterSnapshot;
 import io.stratagraph.model.CommandException;
-import io.stratagraph.model.FeatureVersion;
-import io.stratagraph.protocol.admin.AdminProtocol;
 import io.stratagraph.protocol.admin.ApplyOptions;
 import io.stratagraph.protocol.backup.BackupMethods.ElementKind;
 import io.stratagraph.protocol.backup.RestoreBatch;
@@ -75,15 +72,12 @@ final class BackupRestoreCommand implements Callable<Integer> {
             schema.apply(manifest.schema(), new ApplyOptions(false, allowDrop, false), output::printProgress);
             client.callWithRetries(RestoreBatch.BEGIN_OPERATION, digest.getBytes(StandardCharsets.UTF_8));
         }
-        int featureVersion = Retries.callWithRetries(() -> client.call(AdminProtocol.GET_STATUS))
-                .featureVersion();
-        boolean supportsUniqueChecks = featureVersion >= FeatureVersion.SEARCH_VALIDATION.getNumber();
-        RestoreRequests requests = new RestoreRequests(digest, isResumed, supportsUniqueChecks);
+        RestoreRequests requests = new RestoreRequests(digest, isResumed);
         importElements(servers, directory, manifest, requests);
         long omittedEdgeCount = requests.getOmittedEdgeCount();
         if (!compareDigests(servers, directory, manifest, omittedEdgeCount)) {
             output.printProgress("The cluster differs from the backup; comparing each element.");
-            importElements(servers, directory, manifest, new RestoreRequests(digest, true, supportsUniqueChecks));
+            importElements(servers, directory, manifest, new RestoreRequests(digest, true));
             compareDigests(servers, directory, manifest, omittedEdgeCount);
         }
         client.callWithRetries(RestoreBatch.END_OPERATION, digest.getBytes(StandardCharsets.UTF_8));

@@ -36,13 +36,11 @@ public final class RestoreRequests {
     /** Also set by an unknown outcome, since a client may change the batch's edges before it is sent again. */
     private volatile boolean isResumed;
 
-    private volatile boolean checksUniqueValues;
+    private volatile boolean checksUniqueValues = true;
 
-    /** {@code supportsUniqueChecks} says whether all front servers have {@link RestoreBatch#LOAD_UNIQUE_OPERATION}. */
-    public RestoreRequests(String digest, boolean isResumed, boolean supportsUniqueChecks) {
+    public RestoreRequests(String digest, boolean isResumed) {
         this.digest = digest;
         this.isResumed = isResumed;
-        this.checksUniqueValues = supportsUniqueChecks;
     }
 
     public BatchSender createSender(List<AdminClient> servers) {

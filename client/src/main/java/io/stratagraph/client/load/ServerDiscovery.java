@@ -2,6 +2,7 @@ package io.stratagraph.client.load;
 
 import io.stratagraph.client.AdminClient;
 import io.stratagraph.model.CommandException;
+import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.admin.AdminProtocol;
 import io.stratagraph.protocol.admin.StatusReport;
@@ -25,8 +26,17 @@ public final class ServerDiscovery {
      */
     public static List<AdminClient> discoverServers(AdminClient endpoint, Consumer<String> notices) {
         AdminClient client = endpoint.bindToCluster();
+        StatusReport status = client.call(AdminProtocol.GET_STATUS);
+        if (status.featureVersion() < FeatureVersion.OLDEST_SERVED.getNumber()) {
+            throw new CommandException(
+                    "The cluster at endpoint=%s runs under featureVersion=%d, but this command needs featureVersion=%d. Use the command of the cluster's release, or upgrade the cluster."
+                            .formatted(
+                                    client.getEndpoint(),
+                                    status.featureVersion(),
+                                    FeatureVersion.OLDEST_SERVED.getNumber()));
+        }
         List<AdminClient> candidates = new ArrayList<>();
-        for (StatusReport.Node node : client.call(AdminProtocol.GET_STATUS).nodes()) {
+        for (StatusReport.Node node : status.nodes()) {
             NodeAddress address = NodeAddress.parse(node.address());
             if (node.role().equals("front") && !node.state().equals("down") && !address.equals(client.getEndpoint())) {
                 candidates.add(client.withEndpoint(address));

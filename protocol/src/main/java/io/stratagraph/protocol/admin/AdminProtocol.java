@@ -24,7 +24,7 @@ public final class AdminProtocol {
 
     /**
      * Optional: a comma-separated list of leases. Unless one of them is the server's own and younger than {@link #LEASE_DURATION}, it
-     * runs nothing, and responds with status 428 and a new lease as the body. Release 0.2.0 ignores the header.
+     * runs nothing, and responds with status 428 and a new lease as the body.
      */
     public static final String LEASES_HEADER = "Stratagraph-Leases";
 
@@ -97,7 +97,7 @@ public final class AdminProtocol {
     /** Names an index shard. */
     public record ShardRequest(int shard) {}
 
-    /** Its presence says that the client reads {@link AuditReport#replicas}. Release 0.2.0 sends no body, and ignores any. */
+    /** The body of an audit, which is required: a command that sends none would ignore {@link AuditReport#replicas}. */
     public record AuditRequest() {}
 
     /** The content of a schema file, and how to apply it. */

@@ -1,6 +1,7 @@
 package io.stratagraph.protocol.cluster;
 
 import io.stratagraph.model.ErrorCode;
+import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.cluster.MetadataProtocol.DecommissionProgress;
 import io.stratagraph.protocol.cluster.MetadataProtocol.Heartbeat;
@@ -444,6 +445,13 @@ public final class ClusterView implements AutoCloseable {
             return true;
         }
         int version = newMap.featureVersion().getNumber();
+        if (!newMap.featureVersion().includes(FeatureVersion.OLDEST_SERVED)) {
+            runtime.failNode(
+                    "The cluster runs under featureVersion=%d, but the release of node=%s serves only from featureVersion=%d on. Start the node with release 0.3.0 again, run `cluster upgrade finalize`, and then upgrade."
+                            .formatted(version, config.name(), FeatureVersion.OLDEST_SERVED.getNumber()),
+                    null);
+            return false;
+        }
         return FeatureVersionFile.requireSupport(runtime, config, version)
                 && runtime.getRpc().getMembership().getFormatGate().tryAdmit(version);
     }

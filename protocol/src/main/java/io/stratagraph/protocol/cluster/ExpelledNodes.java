@@ -1,12 +1,10 @@
 package io.stratagraph.protocol.cluster;
 
 import io.stratagraph.model.ClusterId;
-import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampRequest;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
-import io.stratagraph.runtime.Rpc;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -160,11 +158,8 @@ final class ExpelledNodes {
     }
 
     private void notifyIfExpelled(Target target) {
-        Rpc rpc = runtime.getRpc();
-        if (contains(target.name())
-                && rpc.getMembership().getFormatGate().getAdmittedVersion()
-                        >= FeatureVersion.SEARCH_VALIDATION.getNumber()) {
-            rpc.send(target.address(), RecoveryMethods.EXPEL_NODE, target.name());
+        if (contains(target.name())) {
+            runtime.getRpc().send(target.address(), RecoveryMethods.EXPEL_NODE, target.name());
         }
     }
 }

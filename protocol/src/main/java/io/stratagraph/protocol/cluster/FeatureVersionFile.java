@@ -67,14 +67,7 @@ final class FeatureVersionFile {
     }
 
     private static String describeRefusal(String subject, int version, NodeConfig config) {
-        return "%s has featureVersion=%d, but the release of node=%s supports featureVersions=%s. %s"
-                .formatted(
-                        subject,
-                        version,
-                        config.name(),
-                        config.featureVersions(),
-                        version > config.featureVersions().max()
-                                ? "Start the node with the newer release; a finalized upgrade cannot be undone."
-                                : "Run the previous release and `cluster upgrade finalize` first.");
+        return "%s has featureVersion=%d, but the release of node=%s supports featureVersions=%s. Start the node with the newer release; a finalized upgrade cannot be undone."
+                .formatted(subject, version, config.name(), config.featureVersions());
     }
 }

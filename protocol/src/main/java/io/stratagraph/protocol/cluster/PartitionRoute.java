@@ -1,6 +1,5 @@
 package io.stratagraph.protocol.cluster;
 
-import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
@@ -218,10 +217,7 @@ public final class PartitionRoute {
                 .filter(replica -> replica.monitor.equals(target))
                 .findFirst()
                 .orElse(null);
-        if (overdue == null
-                || target.isUnreachable()
-                || getNanos() - overdue.nextSuccessorCheckNanos < 0
-                || !view.getMap().featureVersion().includes(FeatureVersion.SEARCH_VALIDATION)) {
+        if (overdue == null || target.isUnreachable() || getNanos() - overdue.nextSuccessorCheckNanos < 0) {
             return;
         }
         overdue.nextSuccessorCheckNanos = getNanos() + SUCCESSOR_CHECK_PERIOD_NANOS;

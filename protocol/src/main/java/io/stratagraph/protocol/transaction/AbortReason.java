@@ -24,7 +24,7 @@ public enum AbortReason {
     VERTEX_NOT_MARKED,
     /**
      * A {@link #CONFLICT} with an older transaction that only reads what this one writes, so its snapshot may still be valid. Only a vote
-     * has this reason, from {@code FeatureVersion.SEARCH_VALIDATION} on; the log and the result of a commit have {@link #CONFLICT}.
+     * has this reason; the log and the result of a commit have {@link #CONFLICT}.
      */
     READ_LOCKED
 }

@@ -10,7 +10,7 @@ import java.util.List;
  *
  * @param startTimestamp the snapshot at which {@code conditions} were read
  * @param schemaVersion the schema from which the claims among {@code mutations} were derived
- * @param searches make every partition a participant. Empty before {@code FeatureVersion.SEARCH_VALIDATION}
+ * @param searches make every partition a participant
  * @param deadlineNanos the event loop time by which the attempt has a result
  * @param returnsIntents whether participants report their intent records, which costs one response from each
  */

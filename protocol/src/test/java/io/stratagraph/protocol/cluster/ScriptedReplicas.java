@@ -18,8 +18,15 @@ import java.util.function.Supplier;
 /** A front server's view of three simulated nodes, which hold one partition and serve only probes and what a test registers. */
 final class ScriptedReplicas {
     static final List<String> NAMES = List.of("a", "b", "c");
+    static final ClusterMap MAP = ClusterMap.EMPTY
+            .withSlots(SlotTable.divideEvenly(1))
+            .withPlacements(
+                    ClusterMap.EMPTY.metadata(),
+                    List.of(new PartitionPlacement(0, NAMES, NAMES, List.of())),
+                    List.of());
 
     final Simulation simulation = new Simulation(1);
+    final SimulatedNode front;
     final NodeRuntime runtime;
     final ClusterView view;
     private final Map<String, SimulatedNode> nodes = new LinkedHashMap<>();
@@ -33,7 +40,7 @@ final class ScriptedReplicas {
             endpoints.put(name, nodes.get(name).start().getRpc());
         }
         registerHandler(RoutingMethods.PROBE, (_, _) -> CompletableFuture.completedFuture(0));
-        SimulatedNode front = simulation.addNode("front");
+        front = simulation.addNode("front");
         runtime = front.start();
         view = new ClusterView(
                 runtime,
@@ -42,13 +49,7 @@ final class ScriptedReplicas {
                         voters,
                         ClusterShape.of(3, 1, 3),
                         0));
-        view.getRouter()
-                .update(ClusterMap.EMPTY
-                        .withSlots(SlotTable.divideEvenly(1))
-                        .withPlacements(
-                                ClusterMap.EMPTY.metadata(),
-                                List.of(new PartitionPlacement(0, NAMES, NAMES, List.of())),
-                                List.of()));
+        view.getRouter().update(MAP);
     }
 
     /** Serves {@code method} on every node. {@code handler} gets the node's name and the request. */

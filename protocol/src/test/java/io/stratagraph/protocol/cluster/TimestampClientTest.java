@@ -3,6 +3,7 @@ package io.stratagraph.protocol.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.protocol.cluster.MetadataProtocol.Grant;
 import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampResponse;
 import io.stratagraph.protocol.cluster.MetadataProtocol.Voter;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,6 +35,7 @@ class TimestampClientTest {
     private final TimestampClient client = new TimestampClient(replicas.runtime, replicas.view);
     private TimestampResponse followerResponse =
             new TimestampResponse(TERM, INCARNATION, ACTIVATION_INDEX, null, List.of());
+    private @Nullable ClusterMap grantedMap;
     private long lastTimestamp;
 
     TimestampClientTest() {
@@ -63,6 +66,20 @@ class TimestampClientTest {
 
         assertThat(first).isNotDone();
         assertThat(replicas.callAndWait(() -> client.getTimestampAbove(0))).isEqualTo(2);
+    }
+
+    @Test
+    void exitsUnderAFeatureVersionThatTheLeaderHasNotRaised() {
+        grantedMap = ScriptedReplicas.MAP.withVersion(1).withFeatureVersion(FeatureVersion.VALUE_EQUALITY);
+        replicas.front.expectFailure("release 0.3.0 again, run `cluster upgrade finalize`");
+
+        CompletableFuture<Long> timestamp =
+                Futures.callOnLoop(replicas.runtime.getLoop(), () -> client.getTimestampAbove(0));
+        replicas.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(replicas.front.isRunning()).isFalse();
+        assertThat(timestamp).isNotDone();
+        assertThat(replicas.view.isReady()).isFalse();
     }
 
     @ParameterizedTest(name = "{0}")
@@ -164,6 +181,6 @@ class TimestampClientTest {
     private TimestampResponse grantTimestamp(long floor) {
         lastTimestamp = Math.max(lastTimestamp, floor) + 1;
         return new TimestampResponse(
-                TERM, INCARNATION, ACTIVATION_INDEX, new Grant(lastTimestamp, VOTERS, null), List.of());
+                TERM, INCARNATION, ACTIVATION_INDEX, new Grant(lastTimestamp, VOTERS, grantedMap), List.of());
     }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param minWireVersion with {@code maxWireVersion}, the range of message formats that the sender supports
  */
 record Greeting(int maxWireVersion, int minWireVersion, ClusterId clusterId, byte[] nonce) {
-    static final int MIN_WIRE_VERSION = 3;
+    static final int MIN_WIRE_VERSION = 4;
     static final int MAX_WIRE_VERSION = 5;
     static final int NONCE_BYTES = 32;
     static final int BYTES = 3 * Integer.BYTES + Long.BYTES + NONCE_BYTES;

@@ -61,17 +61,11 @@ public final class GraphSnapshot implements AutoCloseable {
      * Emits the live postings in {@code indexes} of at most {@code maxExamined} vertices, with timestamp 0.
      *
      * @param cursor null for the first page
-     * @param splitsVertices whether the page may end inside a vertex, which nodes of release 0.2.0 cannot continue
      * @return the cursor of the next page, or null after the last
      */
     public byte @Nullable [] scanPostings(
-            List<IndexDefinition> indexes,
-            byte @Nullable [] cursor,
-            int maxExamined,
-            boolean splitsVertices,
-            Consumer<IntentRecord> postings) {
-        return postingScanner.scanPage(
-                indexes, cursor, Math.clamp(maxExamined, 1, MAX_PAGE_ENTRIES), splitsVertices, postings);
+            List<IndexDefinition> indexes, byte @Nullable [] cursor, int maxExamined, Consumer<IntentRecord> postings) {
+        return postingScanner.scanPage(indexes, cursor, Math.clamp(maxExamined, 1, MAX_PAGE_ENTRIES), postings);
     }
 
     /** Returns one page of {@code selection}. {@code cursor} is null for the first. */

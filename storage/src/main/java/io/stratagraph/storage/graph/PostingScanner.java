@@ -1,6 +1,5 @@
 package io.stratagraph.storage.graph;
 
-import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.graph.IntentRecord;
@@ -23,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * page ended inside that vertex, the index id and key of the next posting follow, so the cursor is valid in any snapshot.
  */
 final class PostingScanner {
-    /** Earlier feature versions have no cursor inside a vertex, so they cannot scan a vertex with more postings than this. */
-    private static final int MAX_UNSPLIT_BYTES = 64 << 20;
-
     /** The keys that the row at {@code vertexKey} has in one index. */
     private record VertexKeys(byte[] vertexKey, int indexId, List<byte[]> keys) {}
 
@@ -46,17 +42,13 @@ final class PostingScanner {
 
     /** See {@link GraphSnapshot#scanPostings}. */
     byte @Nullable [] scanPage(
-            List<IndexDefinition> indexes,
-            byte @Nullable [] cursor,
-            int maxExamined,
-            boolean splitsVertices,
-            Consumer<IntentRecord> postings) {
+            List<IndexDefinition> indexes, byte @Nullable [] cursor, int maxExamined, Consumer<IntentRecord> postings) {
         KeyRange range = KeyRange.ofSpace(layout, KeySpace.VERTEX);
         if (cursor != null) {
             range = range.intersect(new KeyRange(Arrays.copyOf(cursor, layout.getUnitLength(cursor)), range.toKey()));
         }
         byte[][] labels = names.encodeAll(IndexDefinition.listAcceptedLabels(indexes));
-        Page page = new Page(indexes, splitsVertices ? GraphScanner.MAX_PAGE_BYTES : MAX_UNSPLIT_BYTES, postings);
+        Page page = new Page(indexes, postings);
         long rowBytes = 0;
         try (EntryCursor rows = snapshot.openCursor(range, labels)) {
             for (int count = 0; rows.next(); count++) {
@@ -71,11 +63,6 @@ final class PostingScanner {
                         : Slice.EMPTY;
                 byte[] innerCursor =
                         NameDictionary.isAcceptedAt(row, 0, labels) ? page.addVertex(vertexKey, row, start) : null;
-                if (innerCursor != null && !splitsVertices) {
-                    throw StratagraphException.retryable(
-                            "A vertex has more than maxPostingBytes=%d; run `cluster upgrade finalize` to scan it"
-                                    .formatted(MAX_UNSPLIT_BYTES));
-                }
                 if (innerCursor != null) {
                     return innerCursor;
                 }
@@ -87,16 +74,14 @@ final class PostingScanner {
     private final class Page {
         private final List<IndexDefinition> indexes;
         private final List<String> propertyKeys;
-        private final int maxByteCount;
         private final Consumer<IntentRecord> postings;
         long byteCount;
 
-        Page(List<IndexDefinition> indexes, int maxByteCount, Consumer<IntentRecord> postings) {
+        Page(List<IndexDefinition> indexes, Consumer<IntentRecord> postings) {
             this.indexes = indexes.stream()
                     .sorted(Comparator.comparingInt(IndexDefinition::id))
                     .toList();
             this.propertyKeys = indexes.stream().map(IndexDefinition::property).toList();
-            this.maxByteCount = maxByteCount;
             this.postings = postings;
         }
 
@@ -114,7 +99,7 @@ final class PostingScanner {
                         ? Collections.binarySearch(keys, position.readBytes(), Arrays::compareUnsigned)
                         : 0;
                 for (byte[] key : keys.subList(found < 0 ? -found - 1 : found, keys.size())) {
-                    if (byteCount >= maxByteCount) {
+                    if (byteCount >= GraphScanner.MAX_PAGE_BYTES) {
                         openKeys = new SoftReference<>(new VertexKeys(vertexKey, index.id(), keys));
                         return encodeCursor(vertexKey, index.id(), key);
                     }

@@ -377,10 +377,13 @@ final class MetadataLeader {
     }
 
     /**
-     * Completes the first placement, or a map of release 0.1.0. No node of that release can connect to this one, so the
-     * upgrade from it needs no finalization by the operator.
+     * Completes the first placement, or a map of release 0.1.0 or 0.2.0. No node of those releases can connect to this one, so
+     * leaving their versions needs no finalization by the operator. Beside a map of 0.2.0, nodes of 0.3.0 may be running.
      */
     private ClusterMap initializeIdAndFeatureVersion(ClusterMap map) {
+        if (needsInitialization(map) && map.clusterId().isAssigned()) {
+            return map.withFeatureVersion(FeatureVersion.OLDEST_SERVED);
+        }
         return needsInitialization(map)
                 ? map.withClusterId(chooseClusterId())
                         .withFeatureVersion(UpgradeRules.findCommonVersion(
@@ -404,7 +407,8 @@ final class MetadataLeader {
     }
 
     private static boolean needsInitialization(ClusterMap map) {
-        return map.isPlaced() && !map.clusterId().isAssigned();
+        return map.isPlaced()
+                && !(map.clusterId().isAssigned() && map.featureVersion().includes(FeatureVersion.OLDEST_SERVED));
     }
 
     /** Every metadata command may be repeated, so an unknown outcome is retryable. */

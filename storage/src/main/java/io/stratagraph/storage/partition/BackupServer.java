@@ -1,6 +1,5 @@
 package io.stratagraph.storage.partition;
 
-import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.audit.GraphAuditMethods;
 import io.stratagraph.protocol.backup.BackupMethods;
@@ -13,7 +12,6 @@ import io.stratagraph.runtime.Rpc;
 import io.stratagraph.storage.partition.leader.PartitionLeader;
 import io.stratagraph.storage.partition.read.ReadService;
 import io.stratagraph.storage.partition.state.PartitionState;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -73,11 +71,6 @@ final class BackupServer {
             throw StratagraphException.invalidRequest(
                     "Node=%s no longer has the snapshot of partition=%d: it restarted, or the job was idle too long"
                             .formatted(nodeName, request.partition()));
-        }
-        // A job that is resumed after the finalization must omit no more than it did before.
-        if (request.selection() instanceof BackupMethods.Marks
-                && !scan.featureVersion.includes(FeatureVersion.SEARCH_VALIDATION)) {
-            return CompletableFuture.completedFuture(Page.ofIds(List.of()));
         }
         return scans.readPage(scan, () -> scan.snapshot.readPage(request.selection(), request.cursor()));
     }

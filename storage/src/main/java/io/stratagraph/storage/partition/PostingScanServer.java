@@ -1,6 +1,5 @@
 package io.stratagraph.storage.partition;
 
-import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.schema.IndexDefinition;
@@ -38,8 +37,7 @@ record PostingScanServer(PartitionHost host, SnapshotScans scans) {
             PostingScanRequest request, Function<PostingScanResponse, R> converter) {
         SnapshotScans.Scan scan = scans.find(request.scanId(), request.partitionId());
         if (scan != null) {
-            boolean splitsVertices = scan.featureVersion.includes(FeatureVersion.SEARCH_VALIDATION);
-            return scans.readPage(scan, () -> converter.apply(readPostings(scan, request, splitsVertices)));
+            return scans.readPage(scan, () -> converter.apply(readPostings(scan, request)));
         }
         PartitionLeader leader = host.findLeader(request.partitionId());
         if (leader == null) {
@@ -57,8 +55,7 @@ record PostingScanServer(PartitionHost host, SnapshotScans scans) {
         return scanPostings(request, converter);
     }
 
-    private static PostingScanResponse readPostings(
-            SnapshotScans.Scan scan, PostingScanRequest request, boolean splitsVertices) {
+    private static PostingScanResponse readPostings(SnapshotScans.Scan scan, PostingScanRequest request) {
         List<IndexDefinition> indexes = scan.schema.indexes().stream()
                 .filter(index -> request.indexIds().contains(index.id()))
                 .toList();
@@ -67,7 +64,6 @@ record PostingScanServer(PartitionHost host, SnapshotScans scans) {
                 indexes,
                 request.cursor().length == 0 ? null : request.cursor(),
                 Math.min(request.maxVertexCount(), MAX_PAGE_VERTEX_COUNT),
-                splitsVertices,
                 postings::add);
         return new PostingScanResponse.Page(scan.intentLogEnd, postings, nextCursor);
     }

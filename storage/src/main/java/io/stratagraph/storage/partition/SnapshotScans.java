@@ -1,6 +1,5 @@
 package io.stratagraph.storage.partition;
 
-import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.backup.PinnedSnapshot;
@@ -48,7 +47,6 @@ final class SnapshotScans {
     static final class Scan {
         final GraphSnapshot snapshot;
         final Schema schema;
-        final FeatureVersion featureVersion;
         final long intentLogEnd;
         private final long idleTimeoutNanos;
         private long lastUsedNanos;
@@ -59,7 +57,6 @@ final class SnapshotScans {
             idleTimeoutNanos = idleTimeout.toNanos();
             this.snapshot = snapshot;
             schema = state.getSchema();
-            featureVersion = state.getFeatureVersion();
             intentLogEnd = state.getIntentLog().getEnd();
         }
 

@@ -221,8 +221,7 @@ class GraphStorePropertyTest {
             try (GraphSnapshot pinned = fixture.graph.pin(Long.MAX_VALUE)) {
                 byte[] cursor = null;
                 do {
-                    cursor = pinned.scanPostings(
-                            INDEXES, cursor, 2, true, posting -> scanned.add(formatPosting(posting)));
+                    cursor = pinned.scanPostings(INDEXES, cursor, 2, posting -> scanned.add(formatPosting(posting)));
                 } while (cursor != null);
             }
             assertThat(livePostings).isEqualTo(expected);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.client.schema.SchemaFile;
+import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.verification.differential.CanonicalForm;
 import java.io.IOException;
@@ -69,6 +70,7 @@ class StoredDataTest {
                 waitUntilEmpty(cluster, "g.V('marked')");
             }
             assertWholeGraph(cluster, release);
+            assertFeatureVersion(cluster, release);
             // A node serves even if it cannot decode this file.
             for (String nodeName : List.of("front1", "index1")) {
                 assertThat(directory.resolve("cluster/logs/" + nodeName + ".log"))
@@ -87,6 +89,16 @@ class StoredDataTest {
                     "backup", "restore", release.resolve("backup").toString());
             assertWholeGraph(cluster, release);
         }
+    }
+
+    /** Only a cluster of release 0.1.0 takes the latest version by itself; any other can still return to release 0.3.0. */
+    private static void assertFeatureVersion(TestCluster cluster, Path release) {
+        FeatureVersion expected = release.endsWith("0.1.0") ? FeatureVersion.LATEST : FeatureVersion.OLDEST_SERVED;
+        assertThat(cluster.runSuccessfully("cluster", "status", "--json"))
+                .contains("\"feature_version\":" + expected.getNumber());
+        assertThat(cluster.runSuccessfully("cluster", "upgrade", "finalize"))
+                .contains("Feature version %d is active".formatted(FeatureVersion.LATEST.getNumber()));
+        cluster.runSuccessfully("graph", "verify");
     }
 
     /** Release 0.1.0 stored no digest of the write, so its key matches any write. */

@@ -8,6 +8,7 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.Slots;
 import io.stratagraph.model.VersionRange;
+import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
@@ -107,7 +108,7 @@ class PhantomTest {
     @ParameterizedTest
     @CsvSource({"true, false", "false, false", "false, true"})
     void upsertsOnBothSidesOfAFinalizationConflict(boolean commitsBeforeFinalization, boolean isReversed) {
-        startCluster(new VersionRange(1, FeatureVersion.VALUE_EQUALITY.getNumber()), false);
+        startCluster(new VersionRange(1, FeatureVersion.OLDEST_SERVED.getNumber()), false);
         cluster.storageNodes.forEach(node -> restartNode(node, cluster::startStorageNode));
         cluster.indexNodes.forEach(node -> restartNode(node, cluster::startIndexNode));
         GraphTransaction earlier = searchAndAdd(front.beginTransaction(), 500, 500);
@@ -124,8 +125,8 @@ class PhantomTest {
     }
 
     @Test
-    void upsertsConflictBeforeFinalizationWithoutSendingASearch() {
-        startCluster(new VersionRange(1, FeatureVersion.VALUE_EQUALITY.getNumber()), false);
+    void upsertWritesTheClaimOfItsMatch() {
+        startCluster(FeatureVersion.SUPPORTED, false);
         GraphTransaction first = searchAndAdd(front.beginTransaction(), 500, 500);
         GraphTransaction second = searchAndAdd(front.beginTransaction(), 500, 500);
         List<SimulatedMessage> prepares = recordRequests(TransactionMethods.PREPARE);
@@ -134,13 +135,11 @@ class PhantomTest {
         assertThat(front.tryCommit(second)).isFalse();
 
         assertThat(prepares)
-                .isNotEmpty()
                 .flatMap(message -> ((TransactionMethods.PrepareRequest)
                                 message.decodeRequest().orElseThrow())
                         .record()
-                        .decodeConditions()
-                        .searches())
-                .isEmpty();
+                        .decodeMutations())
+                .anyMatch(Mutation.RemoveClaim.class::isInstance);
     }
 
     @ParameterizedTest

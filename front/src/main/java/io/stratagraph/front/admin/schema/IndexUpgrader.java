@@ -1,6 +1,5 @@
 package io.stratagraph.front.admin.schema;
 
-import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.KeyFormat;
 import io.stratagraph.model.schema.Schema;
@@ -85,7 +84,6 @@ public final class IndexUpgrader implements AutoCloseable {
         ClusterMap map = view.getMap();
         if (isRunning
                 || isClosed
-                || !map.featureVersion().includes(FeatureVersion.VALUE_EQUALITY)
                 || map.schema().indexes().stream().allMatch(index -> index.keyFormat() == KeyFormat.CANONICAL)) {
             return;
         }

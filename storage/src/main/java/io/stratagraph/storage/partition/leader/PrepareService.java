@@ -1,7 +1,6 @@
 package io.stratagraph.storage.partition.leader;
 
 import io.stratagraph.model.ElementId;
-import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.SlotRange;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.ClaimKey;
@@ -230,12 +229,7 @@ public final class PrepareService {
             }
             long minCommitTimestamp =
                     term.clock.chooseMinCommitTimestamp(record.key().attemptTimestamp());
-            // A replica of an earlier release must never find a search in its log.
-            boolean lacksFeature =
-                    searchCheck != null && !term.getProposedFeatureVersion().includes(FeatureVersion.SEARCH_VALIDATION);
-            if (minCommitTimestamp == LeaderClock.UNAVAILABLE
-                    || record.schemaVersion() > schemaVersion
-                    || lacksFeature) {
+            if (minCommitTimestamp == LeaderClock.UNAVAILABLE || record.schemaVersion() > schemaVersion) {
                 waitForMetadata();
                 return;
             }
@@ -353,8 +347,7 @@ public final class PrepareService {
             } else if (isDeadlockFree(reader)) {
                 term.waitingWriters.add(record.key(), contents.mutations(), contents.footprints(), reader);
                 term.waitForTransaction(reader, this);
-            } else if (reader.phase != Phase.RECOVERING
-                    && term.getProposedFeatureVersion().includes(FeatureVersion.SEARCH_VALIDATION)) {
+            } else if (reader.phase != Phase.RECOVERING) {
                 reject(
                         record.key(),
                         vote,
