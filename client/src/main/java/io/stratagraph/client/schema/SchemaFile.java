@@ -90,10 +90,10 @@ public final class SchemaFile {
             }
             Map<?, ?> root = checkKeys(document, "the top level", List.of(INDEXES, EDGE_ORDER, EXPIRY, CHANGE_FEED));
             return new SchemaSpec(
-                    parseList(root, INDEXES, SchemaFile::parseIndex),
-                    parseList(root, EDGE_ORDER, SchemaFile::parseEdgeOrder),
-                    parseList(root, EXPIRY, SchemaFile::parseExpiryRule),
-                    parseFeed(root));
+                            parseList(root, INDEXES, SchemaFile::parseIndex),
+                            parseList(root, EDGE_ORDER, SchemaFile::parseEdgeOrder),
+                            parseList(root, EXPIRY, SchemaFile::parseExpiryRule))
+                    .withFeed(parseFeed(root));
         } catch (MarkedYAMLException e) {
             String line =
                     e.getProblemMark() == null ? "" : ":" + (e.getProblemMark().getLine() + 1);

@@ -11,12 +11,13 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The schema that an operator asks for: the content of a schema file. */
+/**
+ * The schema that an operator asks for: the content of a schema file.
+ *
+ * @param feedRetentionSeconds 0 if the change feed is off
+ */
 public record SchemaSpec(
-        List<Index> indexes,
-        List<EdgeOrder> edgeOrders,
-        List<ExpiryRule> expiryRules,
-        @Nullable FeedConfig feed) {
+        List<Index> indexes, List<EdgeOrder> edgeOrders, List<ExpiryRule> expiryRules, long feedRetentionSeconds) {
     public static final int MAX_INDEX_COUNT = 256;
     public static final int MAX_EXPIRY_RULE_COUNT = 256;
 
@@ -26,8 +27,8 @@ public record SchemaSpec(
     public static final Codec<SchemaSpec> CODEC = Codec.of(
             (writer, spec) -> {
                 ENTRIES_CODEC.encode(writer, new Entries(spec.indexes, spec.edgeOrders, spec.expiryRules));
-                if (spec.feed != null) {
-                    writer.writeVarLong(spec.feed.retentionSeconds());
+                if (spec.feedRetentionSeconds != 0) {
+                    writer.writeVarLong(spec.feedRetentionSeconds);
                 }
             },
             reader -> {
@@ -36,7 +37,7 @@ public record SchemaSpec(
                         entries.indexes,
                         entries.edgeOrders,
                         entries.expiryRules,
-                        reader.hasRemaining() ? new FeedConfig(reader.readVarLong()) : null);
+                        reader.hasRemaining() ? reader.readVarLong() : 0);
             });
 
     private record Entries(List<Index> indexes, List<EdgeOrder> edgeOrders, List<ExpiryRule> expiryRules) {}
@@ -59,7 +60,7 @@ public record SchemaSpec(
 
     /** Creates a specification without a change feed. */
     public SchemaSpec(List<Index> indexes, List<EdgeOrder> edgeOrders, List<ExpiryRule> expiryRules) {
-        this(indexes, edgeOrders, expiryRules, null);
+        this(indexes, edgeOrders, expiryRules, 0);
     }
 
     public SchemaSpec {
@@ -90,7 +91,12 @@ public record SchemaSpec(
     }
 
     public SchemaSpec withFeed(@Nullable FeedConfig newFeed) {
-        return new SchemaSpec(indexes, edgeOrders, expiryRules, newFeed);
+        return new SchemaSpec(indexes, edgeOrders, expiryRules, newFeed == null ? 0 : newFeed.retentionSeconds());
+    }
+
+    /** Like {@link Schema#feed}. */
+    public @Nullable FeedConfig feed() {
+        return feedRetentionSeconds == 0 ? null : new FeedConfig(feedRetentionSeconds);
     }
 
     /** Returns this specification plus the entries of {@code schema} that it does not replace. */
@@ -112,7 +118,8 @@ public record SchemaSpec(
         schema.expiryRules().stream()
                 .filter(existing -> expiryRules.stream().noneMatch(existing::hasSameScope))
                 .forEach(allRules::add);
-        return new SchemaSpec(allIndexes, allOrders, allRules, feed == null ? schema.feed() : feed);
+        return new SchemaSpec(allIndexes, allOrders, allRules)
+                .withFeed(feedRetentionSeconds == 0 ? schema.feed() : feed());
     }
 
     /**
@@ -131,10 +138,10 @@ public record SchemaSpec(
         boolean unchanged = definitions.equals(schema.indexes())
                 && new HashSet<>(edgeOrders).equals(new HashSet<>(schema.edgeOrders()))
                 && new HashSet<>(expiryRules).equals(new HashSet<>(schema.expiryRules()))
-                && Objects.equals(feed, schema.feed());
+                && Objects.equals(feed(), schema.feed());
         return unchanged
                 ? schema
-                : new Schema(schema.version() + 1, nextIndexId, definitions, edgeOrders, expiryRules, feed);
+                : new Schema(schema.version() + 1, nextIndexId, definitions, edgeOrders, expiryRules, feed());
     }
 
     private boolean isBeingReplaced(IndexDefinition existing) {

@@ -21,10 +21,7 @@ class FeedConfigTest {
     @Test
     void encodesAFeedBesideExpiryRules() {
         SchemaSpec spec = new SchemaSpec(
-                List.of(),
-                List.of(),
-                List.of(new ExpiryRule(ExpiryRule.Element.EDGE, "paid", "at", 5)),
-                new FeedConfig(9));
+                List.of(), List.of(), List.of(new ExpiryRule(ExpiryRule.Element.EDGE, "paid", "at", 5)), 9);
         Schema schema = spec.applyTo(Schema.EMPTY);
 
         assertThat(SchemaSpec.CODEC.fromBytes(SchemaSpec.CODEC.toBytes(spec))).isEqualTo(spec);

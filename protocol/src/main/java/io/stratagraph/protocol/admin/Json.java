@@ -11,22 +11,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import io.stratagraph.model.schema.FeedConfig;
+import io.stratagraph.model.schema.SchemaSpec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 
 /** The JSON conventions of the operator protocol, of command output, of backup manifests and of {@code cluster.json}. */
 public final class Json {
-    public static final ObjectMapper MAPPER =
-            new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
-
-    static {
-        // Release 0.3.0 refuses a request or a manifest with an unknown field.
-        MAPPER.configOverride(FeedConfig.class)
-                .setIncludeAsProperty(
-                        JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS));
-    }
+    public static final ObjectMapper MAPPER = new ObjectMapper()
+            .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .addMixIn(SchemaSpec.class, SchemaSpecMixIn.class);
 
     /** The server bounds a response, whose map keys and numbers can be as long as any stored value. */
     private static final JsonFactory RESPONSE_FACTORY = JsonFactory.builder()
@@ -40,6 +34,13 @@ public final class Json {
 
     @JsonIgnoreProperties(ignoreUnknown = true)
     private record VersionedFile(int formatVersion) {}
+
+    /** Release 0.3.0 refuses a request or a manifest with an unknown field. */
+    private interface SchemaSpecMixIn {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        @SuppressWarnings("UnusedMethod") // Jackson reads its annotation.
+        long feedRetentionSeconds();
+    }
 
     private Json() {}
 
