@@ -35,7 +35,7 @@ final class StorageMonitor {
         }
         // The loss of a few partitions affects every front server alike, and most requests still succeed.
         List<Integer> unavailable = view.getRouter().listUnavailablePartitions();
-        if (2 * unavailable.size() <= view.getMap().getPartitionCount()) {
+        if (2 * unavailable.size() <= view.getMap().slots().getServingCount()) {
             return Optional.empty();
         }
         return Optional.of("%sno replica serves partitions=%s; run `cluster status`"

@@ -180,13 +180,13 @@ public final class IndexNode implements AutoCloseable {
             ShardReplica replica = replicas.get(shard.id());
             if (replica != null
                     && assigned
-                    && replica.hasPartitionsOf(shard)
+                    && replica.hasSlotsOf(shard, map.slots())
                     && replica.getEpoch() == map.recovery().epoch()) {
                 replica.applySchema();
             } else if (replica != null) {
                 closeReplica(shard.id(), replica);
             } else if (assigned && !closingShardIds.contains(shard.id())) {
-                ShardStore.deleteIfForeign(store, shard);
+                ShardStore.deleteIfForeign(store, shard, map.slots());
                 ShardReplica opened =
                         new ShardReplica(runtime, view, store, shard, metrics, retiredBudget, this::updateReadiness);
                 replicas.put(shard.id(), opened);

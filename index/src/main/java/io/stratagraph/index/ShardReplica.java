@@ -1,5 +1,6 @@
 package io.stratagraph.index;
 
+import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.schema.IndexDefinition;
@@ -21,7 +22,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -243,8 +243,8 @@ final class ShardReplica implements IntentPuller.Listener {
                 .or(() -> builder == null ? Optional.empty() : builder.findStall());
     }
 
-    boolean hasPartitionsOf(ShardPlacement shard) {
-        return followers.keySet().equals(Set.copyOf(shard.partitions()));
+    boolean hasSlotsOf(ShardPlacement shard, SlotTable slots) {
+        return shard.canContinueFrom(followers.keySet(), slots);
     }
 
     long getEpoch() {

@@ -1,5 +1,6 @@
 package io.stratagraph.index;
 
+import io.stratagraph.model.SlotTable;
 import io.stratagraph.protocol.cluster.ShardPlacement;
 import io.stratagraph.protocol.index.KeyRange;
 import io.stratagraph.runtime.KeyValueStore;
@@ -9,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -92,11 +92,12 @@ final class ShardStore {
                 .delete(StoreKeys.getCheckpointKey(shardId)));
     }
 
-    /** Deletes what is stored under the id of {@code shard} for other partitions: the id of an abandoned build is used again. */
-    static void deleteIfForeign(KeyValueStore store, ShardPlacement shard) {
+    /** Deletes what is stored under the id of {@code shard} for other slots: the id of an abandoned build is used again. */
+    static void deleteIfForeign(KeyValueStore store, ShardPlacement shard, SlotTable slots) {
         byte[] stored = store.get(StoreKeys.getCheckpointKey(shard.id()));
         if (stored != null
-                && !Checkpoint.CODEC.fromBytes(stored).positions().keySet().equals(Set.copyOf(shard.partitions()))) {
+                && !shard.canContinueFrom(
+                        Checkpoint.CODEC.fromBytes(stored).positions().keySet(), slots)) {
             deleteShard(store, shard.id());
         }
     }

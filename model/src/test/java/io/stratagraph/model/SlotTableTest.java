@@ -3,8 +3,11 @@ package io.stratagraph.model;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stratagraph.model.SlotTable.Entry;
+import io.stratagraph.model.SlotTable.State;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -14,6 +17,14 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 
 class SlotTableTest {
+    private static final SlotTable SPARSE = new SlotTable(
+            List.of(
+                    new Entry(300, new SlotRange(0, 10), State.SERVING),
+                    new Entry(4, new SlotRange(10, Slots.SLOT_COUNT), State.SERVING),
+                    new Entry(301, new SlotRange(0, 5), State.INCOMING),
+                    new Entry(1, SlotRange.ALL, State.RETIRED)),
+            303);
+
     @Property(tries = 30, seed = "1")
     void evenTableKeepsEverySlotInThePartitionOfRelease010(@ForAll @IntRange(min = 1, max = 1_024) int partitionCount) {
         SlotTable table = SlotTable.divideEvenly(partitionCount);
@@ -45,5 +56,41 @@ class SlotTableTest {
 
         assertThatThrownBy(() -> new SlotTable(List.of(low))).hasMessageContaining("0..9");
         assertThatThrownBy(() -> new SlotTable(List.of(low, SlotRange.ALL))).hasMessageContaining("overlap");
+    }
+
+    @Example
+    void routesOnlyToServingPartitions() {
+        assertThat(SPARSE.listServingPartitions()).containsExactly(300, 4);
+        assertThat(IntStream.of(0, 9, 10, 65_535).map(SPARSE::getPartition)).containsExactly(300, 300, 4, 4);
+        assertThat(IntStream.of(1, 4, 300, 301).filter(SPARSE::isServing)).containsExactly(4, 300);
+    }
+
+    @Example
+    void distinguishesDeletedIdsFromLaterOnes() {
+        assertThat(IntStream.of(-1, 0, 1, 4, 301, 302, 303).filter(SPARSE::isDeleted))
+                .containsExactly(0, 302);
+    }
+
+    @Example
+    void keepsBothEncodings() {
+        assertEncoding(SlotTable.EMPTY, "00");
+        assertEncoding(SlotTable.divideEvenly(1), "0100808004");
+        assertEncoding(SPARSE, "010000af0204" + "010080800402" + "040a80800400" + "ac02000a00" + "ad02000501");
+        assertEncoding(new SlotTable(SlotTable.divideEvenly(1).getEntries(), 2), "0100000201" + "000080800400");
+    }
+
+    @Example
+    void refusesRepeatedIdsAndIdsOutOfRange() {
+        Entry serving = new Entry(1, SlotRange.ALL, State.SERVING);
+
+        assertThatThrownBy(() -> new SlotTable(List.of(serving), 1)).hasMessageContaining("nextPartitionId=1");
+        assertThatThrownBy(() -> new SlotTable(List.of(serving), 65_537)).hasMessageContaining("nextPartitionId=65537");
+        assertThatThrownBy(() -> new SlotTable(List.of(serving, new Entry(1, SlotRange.ALL, State.RETIRED)), 2))
+                .hasMessageContaining("distinct");
+    }
+
+    private static void assertEncoding(SlotTable table, String hex) {
+        assertThat(HexFormat.of().formatHex(SlotTable.CODEC.toBytes(table))).isEqualTo(hex);
+        assertThat(SlotTable.CODEC.fromBytes(HexFormat.of().parseHex(hex))).isEqualTo(table);
     }
 }

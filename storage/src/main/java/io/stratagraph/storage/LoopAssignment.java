@@ -1,6 +1,7 @@
 package io.stratagraph.storage;
 
 import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.PartitionPlacement;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -115,10 +116,11 @@ final class LoopAssignment {
     }
 
     private boolean isLed(ClusterMap map, int partition) {
-        return map.isPlaced() && map.getPlacement(partition).listTargets().indexOf(nodeName) == 0;
+        PartitionPlacement placement = map.findPlacement(partition);
+        return placement != null && placement.listTargets().indexOf(nodeName) == 0;
     }
 
     private boolean isHeld(ClusterMap map, int partition) {
-        return !map.isPlaced() || map.getPlacement(partition).replicas().contains(nodeName);
+        return !map.isPlaced() || map.listReplicas(partition).contains(nodeName);
     }
 }

@@ -24,7 +24,6 @@ import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.Rpc;
 import io.stratagraph.runtime.RpcMethod;
 import io.stratagraph.storage.metadata.MetadataService;
-import io.stratagraph.storage.partition.PartitionHost;
 import io.stratagraph.storage.partition.state.PartitionKeys;
 import io.stratagraph.storage.partition.state.PartitionOptions;
 import java.time.Duration;
@@ -32,8 +31,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -163,6 +164,11 @@ public final class StorageNode implements AutoCloseable {
                 .orElse(null);
     }
 
+    /** Commits {@code change} of the cluster map if this node leads the metadata partition. Only for simulation. */
+    public CompletableFuture<ClusterMap> updateMap(UnaryOperator<ClusterMap> change) {
+        return metadata.updateMap(change);
+    }
+
     /** Returns the Raft groups of all loops, so it is only for simulation. */
     public List<RaftGroup> listGroups() {
         return loops.stream()
@@ -221,13 +227,14 @@ public final class StorageNode implements AutoCloseable {
         if (isFirstMap) {
             assignment.dropIdleLoops(map);
         }
-        assignment.addPartitions(
-                map,
-                map.partitions().stream()
-                        .filter(placement -> placement.replicas().contains(config.name())
-                                || (isFirstMap && PartitionHost.hasStoredState(firstLoop.store, placement.id())))
-                        .map(PartitionPlacement::id)
-                        .toList());
+        // A crash may have interrupted the removal of a replica, whose partition the map need not have any more.
+        Set<Integer> heldPartitions =
+                new TreeSet<>(isFirstMap ? PartitionKeys.listStoredPartitions(firstLoop.store) : List.of());
+        map.partitions().stream()
+                .filter(placement -> placement.replicas().contains(config.name()))
+                .map(PartitionPlacement::id)
+                .forEach(heldPartitions::add);
+        assignment.addPartitions(map, List.copyOf(heldPartitions));
         isFirstMap = false;
         long cacheBytes = config.cacheBytes() / assignment.getDataLoopCount();
         for (int index = 0; index < loops.size(); index++) {

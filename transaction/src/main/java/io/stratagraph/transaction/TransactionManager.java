@@ -218,7 +218,7 @@ public final class TransactionManager {
         WriteState state = transaction.getWriteState();
         ClusterMap map = view.getMap();
         return map.featureVersion().includes(FeatureVersion.SEARCH_VALIDATION)
-                ? state.reads().collectSearches(map.getPartitionCount())
+                ? state.reads().collectSearches(map.slots().getServingCount())
                 : List.of();
     }
 

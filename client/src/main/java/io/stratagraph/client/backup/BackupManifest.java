@@ -7,7 +7,7 @@ import io.stratagraph.model.schema.SchemaSpec;
  *
  * @param formatVersion covers the manifest and the data files
  * @param snapshotTimestamp the source cluster's timestamp of the snapshot
- * @param partitionCount of the source cluster; each partition has one vertex file and one edge file
+ * @param partitionCount of the source cluster. Each partition has one vertex file and one edge file, numbered from 0 whatever its id
  */
 public record BackupManifest(
         int formatVersion,

@@ -120,7 +120,7 @@ public final class ClusterSnapshot implements SnapshotSource, AutoCloseable {
         return ParallelTasks.runTasks(
                 partitionCount,
                 getParallelism(),
-                partition -> runWithFailover(partition, filteredTask, recordCount),
+                partitionIndex -> runWithFailover(partitionIndex, filteredTask, recordCount),
                 finishedCount -> connection
                         .progressListener()
                         .accept(String.format(
@@ -137,7 +137,7 @@ public final class ClusterSnapshot implements SnapshotSource, AutoCloseable {
         if (connection.parallelism() > 0) {
             return connection.parallelism();
         }
-        int nodeCount = (int) session.snapshot().holders().stream()
+        int nodeCount = (int) session.snapshot().holders().values().stream()
                 .flatMap(List::stream)
                 .distinct()
                 .count();
@@ -146,8 +146,10 @@ public final class ClusterSnapshot implements SnapshotSource, AutoCloseable {
                 Math.min(nodeCount, 2 * Runtime.getRuntime().availableProcessors()));
     }
 
-    private <R> R runWithFailover(int partition, PartitionTask<R> task, LongAdder recordCount) throws IOException {
-        List<String> candidates = new ArrayList<>(session.snapshot().holders().get(partition));
+    /** A task knows its partition only by {@code partitionIndex}, so that files and arrays are numbered without gaps. */
+    private <R> R runWithFailover(int partitionIndex, PartitionTask<R> task, LongAdder recordCount) throws IOException {
+        int partition = session.snapshot().listPartitions().get(partitionIndex);
+        List<String> candidates = new ArrayList<>(session.snapshot().getHolders(partition));
         while (true) {
             String nodeName = candidates.stream()
                     .filter(name -> !failedNodes.contains(name))
@@ -157,7 +159,7 @@ public final class ClusterSnapshot implements SnapshotSource, AutoCloseable {
             Duration retryTimeout = candidates.isEmpty() ? LAST_REPLICA_TIMEOUT : FAILOVER_TIMEOUT;
             try {
                 return task.processPartition(
-                        partition, new ReplicaReader(partition, nodeName, retryTimeout, recordCount));
+                        partitionIndex, new ReplicaReader(partition, nodeName, retryTimeout, recordCount));
             } catch (ReplicaFailedException e) {
                 if (candidates.isEmpty()) {
                     throw new CommandException(

@@ -77,11 +77,15 @@ final class PlacementAdvice {
 
     private void describeEmptyNodes() {
         long nodeCount = listUsableNodes(NodeRole.STORAGE).count();
-        int replicaCount = map.getPartitionCount() * map.replicaCount();
+        int replicaCount = map.slots().getServingCount() * map.replicaCount();
         if (map.isPlaced() && nodeCount > replicaCount) {
             notices.add(
                     "%d of the %d storage nodes must stay empty, because the %d partitions have only %d replicas. To use them, restore a backup into a cluster with more --partitions."
-                            .formatted(nodeCount - replicaCount, nodeCount, map.getPartitionCount(), replicaCount));
+                            .formatted(
+                                    nodeCount - replicaCount,
+                                    nodeCount,
+                                    map.slots().getServingCount(),
+                                    replicaCount));
         }
     }
 

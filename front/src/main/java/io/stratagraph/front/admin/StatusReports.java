@@ -51,7 +51,7 @@ final class StatusReports {
         if (map.isPlaced() && !map.recovery().isServing()) {
             attention.add(map.recovery().describePhase());
         }
-        List<Partition> partitions = map.partitions().stream()
+        List<Partition> partitions = map.listServingPartitions().stream()
                 .map(placement -> describePartition(placement, liveStatuses))
                 .toList();
         for (ShardPlacement shard : map.shards()) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The result of {@code cluster status}.
  *
  * @param featureVersion the active one
+ * @param partitions the serving ones, in slot order
  * @param attention sentences that each say what is wrong and what to do
  */
 public record StatusReport(

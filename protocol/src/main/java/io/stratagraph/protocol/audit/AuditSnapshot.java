@@ -103,21 +103,22 @@ final class AuditSnapshot {
     CompletableFuture<?> visitPartitions(Function<PartitionPlacement, CompletableFuture<Void>> visitor) {
         List<CompletableFuture<Void>> queues =
                 new ArrayList<>(Collections.nCopies(CONCURRENT_SCAN_COUNT, CompletableFuture.completedFuture(null)));
-        for (PartitionPlacement partition : map.partitions()) {
-            int queue = partition.id() % CONCURRENT_SCAN_COUNT;
+        int index = 0;
+        for (PartitionPlacement partition : map.listServingPartitions()) {
+            int queue = index++ % CONCURRENT_SCAN_COUNT;
             queues.set(queue, queues.get(queue).thenCompose(_ -> visitor.apply(partition)));
         }
         return Futures.collectAll(queues);
     }
 
     boolean isPinned(int partition, String nodeName) {
-        return pinned.holders().get(partition).contains(nodeName);
+        return pinned.getHolders(partition).contains(nodeName);
     }
 
     /** Returns whether a node responds although one of its replicas has no pin. */
     @SuppressWarnings("NullAway") // null is the only value of Void.
     CompletableFuture<Boolean> probeUnpinnedNodes() {
-        return Futures.collectAll(map.partitions().stream()
+        return Futures.collectAll(map.listServingPartitions().stream()
                         .flatMap(partition ->
                                 partition.replicas().stream().filter(node -> !isPinned(partition.id(), node)))
                         .distinct()

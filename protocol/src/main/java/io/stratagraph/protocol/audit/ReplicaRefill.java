@@ -93,7 +93,7 @@ final class ReplicaRefill {
     }
 
     private void pollReplicas() {
-        List<String> placedNodes = view.getMap().getPlacement(partition).replicas();
+        List<String> placedNodes = view.getMap().listReplicas(partition);
         Futures.collectAll(placedNodes.stream().map(this::fetchCompleteReplica).toList())
                 .thenCompose(replicas -> replicas.stream().allMatch(Optional::isPresent)
                         ? discardNextReplica(

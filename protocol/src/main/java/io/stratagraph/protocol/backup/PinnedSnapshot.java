@@ -1,8 +1,14 @@
 package io.stratagraph.protocol.backup;
 
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.codec.MalformedDataException;
+import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.protocol.backup.BackupMethods.PinRequest;
 import io.stratagraph.protocol.backup.BackupMethods.PinResponse;
+import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.protocol.cluster.NodeRole;
@@ -15,19 +21,32 @@ import io.stratagraph.runtime.RpcException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
- * A snapshot of all partitions that storage nodes keep under {@code id}.
+ * A snapshot of the serving partitions that storage nodes keep under {@code id}.
  *
- * @param holders by partition, the nodes that have its pin; the leader is first if this node reaches it directly
+ * @param holders by partition id in slot order, the nodes that have its pin; the leader is first if this node reaches it directly
  */
-public record PinnedSnapshot(long id, long timestamp, List<List<String>> holders) {
+public record PinnedSnapshot(long id, long timestamp, Map<Integer, List<String>> holders) {
+    /** The partition ids are encoded only if they are not 0, 1 and so on. */
+    static final Codec<PinnedSnapshot> CODEC =
+            Codec.of((writer, snapshot) -> snapshot.encode(writer), PinnedSnapshot::decode);
+
     public static final Duration RENEWAL_PERIOD = Duration.ofSeconds(30);
+
+    /** Precedes the list of ids in the position of the partition count. Release 0.3.0 refuses it as a count. */
+    private static final int SPARSE_MARKER = Integer.MAX_VALUE;
+
+    private static final Codec<List<Integer>> PARTITIONS_CODEC = Codecs.forList(Codecs.forType(Integer.class));
 
     private static final long PIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long FIRST_PIN_ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -58,7 +77,8 @@ public record PinnedSnapshot(long id, long timestamp, List<List<String>> holders
         long deadlineNanos = runtime.getLoop().getNanos() + PIN_TIMEOUT_NANOS;
         long epoch = view.getEpoch(timestamp);
         List<CompletableFuture<List<String>>> holders = new ArrayList<>();
-        for (PartitionPlacement placement : view.getMap().partitions()) {
+        ClusterMap map = view.getMap();
+        for (PartitionPlacement placement : map.listServingPartitions()) {
             List<CompletableFuture<PinResponse>> responses = new ArrayList<>();
             responses.add(view.getRouter()
                     .callLeader(
@@ -78,12 +98,50 @@ public record PinnedSnapshot(long id, long timestamp, List<List<String>> holders
             holders.add(Futures.collectAll(responses).thenApply(PinnedSnapshot::listHolders));
         }
         return Futures.collectAll(holders)
-                .thenApply(names -> new PinnedSnapshot(id, timestamp, names))
+                .thenApply(names -> fromLists(id, timestamp, map.slots().listServingPartitions(), names))
                 .whenComplete((_, error) -> {
                     if (error != null) {
                         unpinAllPartitions(runtime, view, id);
                     }
                 });
+    }
+
+    /** {@code holders} is parallel to {@code partitions}. */
+    static PinnedSnapshot fromLists(long id, long timestamp, List<Integer> partitions, List<List<String>> holders) {
+        Map<Integer, List<String>> holdersByPartition = new LinkedHashMap<>();
+        for (int index = 0; index < partitions.size(); index++) {
+            holdersByPartition.put(partitions.get(index), holders.get(index));
+        }
+        return new PinnedSnapshot(id, timestamp, holdersByPartition);
+    }
+
+    private void encode(ByteWriter writer) {
+        writer.writeVarLong(id);
+        writer.writeVarLong(timestamp);
+        if (listPartitions().equals(IntStream.range(0, holders.size()).boxed().toList())) {
+            writer.writeVarInt(holders.size());
+        } else {
+            writer.writeVarInt(SPARSE_MARKER);
+            PARTITIONS_CODEC.encode(writer, listPartitions());
+        }
+        holders.values().forEach(names -> writer.writeList(names, Codecs.STRING));
+    }
+
+    private static PinnedSnapshot decode(ByteReader reader) {
+        long id = reader.readVarLong();
+        long timestamp = reader.readVarLong();
+        int count = reader.readVarInt();
+        Iterator<Integer> partitions = count == SPARSE_MARKER
+                ? PARTITIONS_CODEC.decode(reader).iterator()
+                : IntStream.range(0, count).iterator();
+        Map<Integer, List<String>> holders = new LinkedHashMap<>();
+        while (partitions.hasNext()) {
+            int partition = partitions.next();
+            if (holders.put(partition, reader.readList(Codecs.STRING)) != null) {
+                throw new MalformedDataException("The snapshot lists partition=%d twice".formatted(partition));
+            }
+        }
+        return new PinnedSnapshot(id, timestamp, holders);
     }
 
     private static CompletableFuture<PinResponse> tryPinReplica(
@@ -120,14 +178,23 @@ public record PinnedSnapshot(long id, long timestamp, List<List<String>> holders
                 .toList();
     }
 
+    /** Returns the partition ids in slot order. The files of a job are numbered by the index in this list. */
+    public List<Integer> listPartitions() {
+        return List.copyOf(holders.keySet());
+    }
+
+    public List<String> getHolders(int partition) {
+        return Objects.requireNonNull(holders.get(partition));
+    }
+
     public String getPreferredHolder(int partition) {
-        return holders.get(partition).getFirst();
+        return getHolders(partition).getFirst();
     }
 
     /** Keeps the pins of the partitions that are not being read. Call it every {@link #RENEWAL_PERIOD}. */
     public void renewPins(NodeRuntime runtime, ClusterView view) {
-        for (int partition = 0; partition < holders.size(); partition++) {
-            for (String nodeName : holders.get(partition)) {
+        for (int partition : holders.keySet()) {
+            for (String nodeName : getHolders(partition)) {
                 NodeAddress address = view.findAddress(nodeName);
                 if (address != null) {
                     runtime.getRpc().send(address, BackupMethods.RENEW_PIN, new BackupMethods.PinKey(id, partition));

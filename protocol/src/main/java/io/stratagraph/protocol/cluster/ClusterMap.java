@@ -5,6 +5,7 @@ import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.schema.Schema;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * @param indexReplicaCount the least intended number of replicas per index shard
  * @param slowNodes the storage nodes that lead nothing for now, because their network or disk is slow
  * @param metadata the placement of the metadata partition
- * @param partitions indexed by partition id; empty until the first placement
- * @param slots has a range for each of {@code partitions}
+ * @param partitions the Raft groups of all states in id order; empty until the first placement. The graph is in those of {@link
+ *     #listServingPartitions}, and an id is no index into either list
+ * @param slots has the range and the state of each of {@code partitions}
  * @param shards the index shards that searches use, with consecutive ids
  * @param standbyShards empty, or a second set of shards for all partitions: with higher ids while it is built to replace
  *     {@code shards}, and with lower ids while it serves the searches that began before that
@@ -76,8 +78,16 @@ public record ClusterMap(
         return recovery.epoch() == otherEpoch ? version > otherVersion : recovery.epoch() > otherEpoch;
     }
 
-    public int getPartitionCount() {
-        return partitions.size();
+    /** Returns the partitions that own the slots, in slot order. */
+    public List<PartitionPlacement> listServingPartitions() {
+        return slots.listServingPartitions().stream().map(this::getPlacement).toList();
+    }
+
+    /** Returns the ids of the metadata partition and of the data partitions of all states. */
+    public List<Integer> listGroupIds() {
+        return Stream.concat(Stream.of(metadata), partitions.stream())
+                .map(PartitionPlacement::id)
+                .toList();
     }
 
     public int getPartitionOfSlot(int slot) {
@@ -97,7 +107,30 @@ public record ClusterMap(
 
     /** Returns the placement of a data partition or of the metadata partition. */
     public PartitionPlacement getPlacement(int partition) {
-        return partition == METADATA_PARTITION ? metadata : partitions.get(partition);
+        PartitionPlacement placement = findPlacement(partition);
+        if (placement == null) {
+            throw new IllegalArgumentException(
+                    "The cluster map of version=%d has no partition=%d".formatted(version, partition));
+        }
+        return placement;
+    }
+
+    /** Returns null for a partition that is deleted, or newer than this map. */
+    public @Nullable PartitionPlacement findPlacement(int partition) {
+        if (partition == METADATA_PARTITION) {
+            return metadata;
+        }
+        int index = Collections.binarySearch(
+                partitions,
+                new PartitionPlacement(partition, List.of(), List.of(), List.of()),
+                Comparator.comparingInt(PartitionPlacement::id));
+        return index < 0 ? null : partitions.get(index);
+    }
+
+    /** Returns the nodes that run a replica of {@code partition}; none if the map lacks it. */
+    public List<String> listReplicas(int partition) {
+        PartitionPlacement placement = findPlacement(partition);
+        return placement == null ? List.of() : placement.replicas();
     }
 
     /** Returns the serving and the standby shards. */

@@ -158,7 +158,7 @@ public final class MajorityRecovery {
         Progress assessPartitions(boolean sendsWaivers) {
             List<String> expelledNodes = map.listExpelledNames();
             Map<Outage, List<Integer>> partitionsByOutage = new LinkedHashMap<>();
-            for (int partition = ClusterMap.METADATA_PARTITION; partition < map.getPartitionCount(); partition++) {
+            for (int partition : map.listGroupIds()) {
                 List<String> placedNodes = map.getPlacement(partition).replicas();
                 PartitionSurvey survey = new PartitionSurvey(
                         partition, map.isPlaced() ? placedNodes : listMetadataVoters(), inventories, hasStoredMap);

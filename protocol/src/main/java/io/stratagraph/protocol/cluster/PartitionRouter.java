@@ -6,13 +6,13 @@ import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.RpcMethod;
 import io.stratagraph.runtime.work.WorkClass;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,10 @@ public final class PartitionRouter {
 
     private final NodeRuntime runtime;
     private final ClusterView view;
-    private final List<PartitionRoute> routes = new ArrayList<>();
+
+    /** By partition id. The route of a deleted partition stays, for the calls that are still open. */
+    private final Int2ObjectMap<PartitionRoute> routes = new Int2ObjectLinkedOpenHashMap<>();
+
     private boolean isTickScheduled;
 
     PartitionRouter(NodeRuntime runtime, ClusterView view) {
@@ -40,19 +43,22 @@ public final class PartitionRouter {
 
     void update(ClusterMap map) {
         for (PartitionPlacement placement : map.partitions()) {
-            if (placement.id() == routes.size()) {
-                routes.add(new PartitionRoute(runtime, view, placement.id()));
-            }
-            routes.get(placement.id()).update(map, placement.replicas());
+            routes.computeIfAbsent(placement.id(), id -> new PartitionRoute(runtime, view, id))
+                    .update(map, placement.replicas());
         }
     }
 
+    /** {@code partition} must be from a map of this loop's view. Only {@link #callLeader} accepts any id. */
     public PartitionRoute getRoute(int partition) {
-        return routes.get(partition);
+        PartitionRoute route = routes.get(partition);
+        if (route == null) {
+            throw new IllegalArgumentException("No cluster map of this loop has had partition=" + partition);
+        }
+        return route;
     }
 
     public String getLeader(int partition) {
-        return routes.get(partition).getLeaderName();
+        return getRoute(partition).getLeaderName();
     }
 
     /** Returns the address of a node that {@link #getLeader} has named. */
@@ -62,41 +68,40 @@ public final class PartitionRouter {
 
     /** Records that {@code nodeName} served a request as the leader of {@code partition}. */
     public void reportSuccess(int partition, String nodeName) {
-        routes.get(partition).reportSuccess(nodeName);
+        getRoute(partition).reportSuccess(nodeName);
     }
 
     /** Records that {@code nodeName} is unreachable, silent or not the leader, and moves on to the hint or next replica. */
     public void reportFailure(int partition, String nodeName, @Nullable String leaderHint) {
-        routes.get(partition).reportFailure(nodeName, leaderHint);
+        getRoute(partition).reportFailure(nodeName, leaderHint);
     }
 
     /** Tries another replica first wherever {@code nodeName} is the probable leader, to save a timeout. */
     void avoidNode(String nodeName) {
-        routes.forEach(route -> route.avoidLeader(nodeName));
+        routes.values().forEach(route -> route.avoidLeader(nodeName));
     }
 
     /** Returns whether the latest attempts at {@code partition} found no leader. */
     public boolean isKnownLeaderless(int partition) {
-        return routes.get(partition).isKnownLeaderless();
+        return getRoute(partition).isKnownLeaderless();
     }
 
-    /** Returns the partitions that have no reachable replica, or whose reads are being refused because none serves them. */
+    /** Returns the serving partitions that have no reachable replica, or whose reads are being refused because none serves them. */
     public List<Integer> listUnavailablePartitions() {
-        return IntStream.range(0, routes.size())
-                .filter(partition -> routes.get(partition).isUnavailable())
-                .boxed()
+        return view.getMap().slots().listServingPartitions().stream()
+                .filter(partition -> getRoute(partition).isUnavailable())
                 .toList();
     }
 
     /** Returns what a timeout must allow for the link to the replica: the round trip of its last probe, or 0 without one. */
     public long getLinkDelayNanos(int partition, String nodeName) {
-        return Math.min(routes.get(partition).getMonitor(nodeName).getProbeRoundTripNanos(), MAX_LINK_DELAY_NANOS);
+        return Math.min(getRoute(partition).getMonitor(nodeName).getProbeRoundTripNanos(), MAX_LINK_DELAY_NANOS);
     }
 
     /** Like {@link Rpc#call} to the replica of {@code partition} on {@code nodeName}, through a relay if it is unreachable. */
     public <Q, R> CompletableFuture<R> callReplica(
             int partition, String nodeName, RpcMethod<Q, R> method, Q request, long timeoutNanos) {
-        PartitionRoute route = routes.get(partition);
+        PartitionRoute route = getRoute(partition);
         ReplicaMonitor target = route.getMonitor(nodeName);
         ReplicaMonitor relay = route.findRelay(target);
         if (relay == null) {
@@ -115,7 +120,7 @@ public final class PartitionRouter {
 
     /** Like {@link #callReplica}, without a response. */
     public <Q> void sendToReplica(int partition, String nodeName, RpcMethod<Q, ?> method, Q request) {
-        PartitionRoute route = routes.get(partition);
+        PartitionRoute route = getRoute(partition);
         ReplicaMonitor relay = route.findRelay(route.getMonitor(nodeName));
         if (relay == null) {
             runtime.getRpc().send(getAddress(nodeName), method, request);
@@ -135,7 +140,7 @@ public final class PartitionRouter {
     private void tick() {
         isTickScheduled = false;
         long nowNanos = runtime.getLoop().getNanos();
-        for (PartitionRoute route : routes) {
+        for (PartitionRoute route : routes.values()) {
             if (route.tick(nowNanos)) {
                 scheduleTick();
             }
@@ -151,7 +156,8 @@ public final class PartitionRouter {
 
     /**
      * Sends {@code request} until the leader of {@code partition} responds, so it may be delivered more than once. Fails
-     * with the handler's {@link StratagraphException}, or as retryable at {@code deadlineNanos}.
+     * with the handler's {@link StratagraphException}, or as retryable at {@code deadlineNanos}. It also fails as retryable once
+     * the partition is deleted, and if a new map does not have it either.
      *
      * @param redirectOf returns null for a leader's response
      */
@@ -172,13 +178,26 @@ public final class PartitionRouter {
             long deadlineNanos,
             long firstAttemptTimeoutNanos,
             Function<R, @Nullable Redirect> redirectOf) {
+        if (!routes.containsKey(partition)) {
+            // Another node has named the partition. A timestamp brings the current map.
+            return view.getTimestamp()
+                    .thenCompose(_ -> routes.containsKey(partition)
+                            ? callLeader(
+                                    partition, method, request, deadlineNanos, firstAttemptTimeoutNanos, redirectOf)
+                            : CompletableFuture.failedFuture(createAbsenceError(partition)));
+        }
         LeaderCall<Q, R> call = new LeaderCall<>(partition, method, request, deadlineNanos, redirectOf);
         call.attemptTimeoutNanos = firstAttemptTimeoutNanos;
-        PartitionRoute route = routes.get(partition);
+        PartitionRoute route = getRoute(partition);
         route.addOpenLeaderCalls(1);
         call.whenComplete((_, _) -> route.addOpenLeaderCalls(-1));
         call.send();
         return call;
+    }
+
+    /** Returns the refusal of a request for a partition that the current map does not have. */
+    public static StratagraphException createAbsenceError(int partition) {
+        return StratagraphException.retryable("The cluster map no longer has partition=" + partition);
     }
 
     private final class LeaderCall<Q, R> extends CompletableFuture<R> {
@@ -205,6 +224,10 @@ public final class PartitionRouter {
         }
 
         void send() {
+            if (view.getMap().slots().isDeleted(partition)) {
+                completeExceptionally(createAbsenceError(partition));
+                return;
+            }
             String nodeName = getLeader(partition);
             long remainingNanos = deadlineNanos - runtime.getLoop().getNanos();
             if (remainingNanos <= 0) {
@@ -214,11 +237,11 @@ public final class PartitionRouter {
                                         partition,
                                         method,
                                         failedAttemptCount,
-                                        routes.get(partition).listUnreachableNodes())));
+                                        getRoute(partition).listUnreachableNodes())));
                 return;
             }
             long timeoutNanos = Math.min(attemptTimeoutNanos + getLinkDelayNanos(partition, nodeName), remainingNanos);
-            ReplicaMonitor monitor = routes.get(partition).getMonitor(nodeName);
+            ReplicaMonitor monitor = getRoute(partition).getMonitor(nodeName);
             CompletableFuture<R> attempt = method.workClass() == WorkClass.COMMIT && !monitor.isUnreachable()
                     ? monitor.callInOrder(method, request, timeoutNanos, remainingNanos)
                     : callReplica(partition, nodeName, method, request, timeoutNanos);
@@ -252,7 +275,7 @@ public final class PartitionRouter {
                 attemptTimeoutNanos *= 2;
             }
             // A leader that responds to probes is only slow, and the other requests must keep going to it.
-            if (routes.get(partition).getMonitor(nodeName).isUnreachable()) {
+            if (getRoute(partition).getMonitor(nodeName).isUnreachable()) {
                 reportFailure(partition, nodeName, null);
             }
             retryCall();

@@ -73,6 +73,7 @@ public final class RecoveryMethods {
      * A change of a partition's status. It is part of the partition's log.
      *
      * @param timestamp for {@link Status#REPAIRING}, a timestamp above those of all earlier epochs
+     * @param partitionCount of a dense slot table, and otherwise {@link CommitDigests#SPARSE_PARTITION_COUNT}
      */
     public record Step(long epoch, Status status, long timestamp, int partitionCount) {}
 
@@ -94,8 +95,7 @@ public final class RecoveryMethods {
      *
      * @param needsRepair whether the operator accepted data loss or a repair began, and no repair has finished since
      * @param highestTimestamp at least every timestamp that the partition has stored, leased or served
-     * @param commitDigests by partition id, a digest of the commits in which both partitions took part. During a repair, the
-     *     {@code highestCommitTimestamp} from before it follows
+     * @param commitDigests the array of {@link CommitDigests}
      */
     public record Report(
             long epoch,
@@ -109,12 +109,12 @@ public final class RecoveryMethods {
             long[] commitDigests)
             implements StepResponse {
         /** Returns the highest commit timestamp, apart from those of an unfinished repair. */
-        public long getTimestampBeforeRepair(int partitionCount) {
-            return commitDigests.length > partitionCount ? commitDigests[partitionCount] : highestCommitTimestamp;
+        public long getTimestampBeforeRepair(int groupCount) {
+            return new CommitDigests(commitDigests).getRepairTimestamp(groupCount, highestCommitTimestamp);
         }
 
         public long getCommitDigest(int partition) {
-            return partition < commitDigests.length ? commitDigests[partition] : 0;
+            return new CommitDigests(commitDigests).getDigest(partition);
         }
     }
 }

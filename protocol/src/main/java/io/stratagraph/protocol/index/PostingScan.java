@@ -106,7 +106,7 @@ public final class PostingScan implements AutoCloseable {
     /** Releases the snapshot. A later page continues at the cursor in a new one. */
     @Override
     public void close() {
-        for (String nodeName : view.getMap().partitions().get(partitionId).replicas()) {
+        for (String nodeName : view.getMap().listReplicas(partitionId)) {
             runtime.getRpc().send(view.getRouter().getAddress(nodeName), IndexMethods.CLOSE_SCAN, scanId);
         }
         scanId = runtime.getLoop().getRandom().nextLong();

@@ -18,7 +18,7 @@ public record LabelCounts(Map<String, Long> vertexCounts, Map<String, Long> edge
      * of release 0.1.0 is being counted.
      */
     public static CompletableFuture<LabelCounts> fetchTotals(ClusterView view, long deadlineNanos) {
-        return Futures.collectAll(view.getMap().partitions().stream()
+        return Futures.collectAll(view.getMap().listServingPartitions().stream()
                         .map(partition -> view.getRouter()
                                 .callLeader(
                                         partition.id(),

@@ -15,6 +15,8 @@ import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.work.MemoryPool;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -71,7 +73,7 @@ public final class CommitCoordinator {
     private final CommitLatency latency = new CommitLatency();
 
     /** By partition. */
-    private final List<PrepareWindow> windows = new ArrayList<>();
+    private final Int2ObjectMap<PrepareWindow> windows = new Int2ObjectOpenHashMap<>();
 
     public CommitCoordinator(NodeRuntime runtime, ClusterView view) {
         this.loop = runtime.getLoop();
@@ -189,10 +191,12 @@ public final class CommitCoordinator {
     }
 
     private PrepareWindow getWindow(int partition) {
-        while (windows.size() <= partition) {
-            windows.add(new PrepareWindow(loop));
+        PrepareWindow window = windows.get(partition);
+        if (window == null) {
+            window = new PrepareWindow(loop);
+            windows.put(partition, window);
         }
-        return windows.get(partition);
+        return window;
     }
 
     private record Share(List<Mutation> mutations, List<ReadCondition> conditions) {
@@ -215,7 +219,9 @@ public final class CommitCoordinator {
                     .add(condition);
         }
         if (!request.searches().isEmpty()) {
-            map.partitions().forEach(partition -> shares.computeIfAbsent(partition.id(), _ -> new Share()));
+            map.slots()
+                    .listServingPartitions()
+                    .forEach(partition -> shares.computeIfAbsent(partition, _ -> new Share()));
         }
         return shares;
     }

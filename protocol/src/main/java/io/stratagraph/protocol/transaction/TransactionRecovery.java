@@ -1,7 +1,6 @@
 package io.stratagraph.protocol.transaction;
 
 import io.stratagraph.protocol.cluster.ClusterView;
-import io.stratagraph.protocol.cluster.PartitionRouter;
 import io.stratagraph.protocol.transaction.TransactionMethods.FenceRequest;
 import io.stratagraph.protocol.transaction.TransactionMethods.ResolveRequest;
 import java.util.Arrays;
@@ -19,10 +18,10 @@ public final class TransactionRecovery {
     private static final int MAX_SYMMETRIC_PARTICIPANT_COUNT = 16;
     private static final int DECIDER_COUNT = 3;
 
-    private final PartitionRouter router;
+    private final ClusterView view;
 
     public TransactionRecovery(ClusterView view) {
-        this.router = view.getRouter();
+        this.view = view;
     }
 
     /** Returns whether {@code partition} relies on the deciders of {@code record}. */
@@ -67,12 +66,17 @@ public final class TransactionRecovery {
         return result;
     }
 
+    /** A partition is deleted only when it keeps no outcome and accepts no prepare, which is the state below a watermark. */
     CompletableFuture<TransactionStatus> fence(int partition, TransactionKey key, long deadlineNanos) {
-        return router.callLeader(
-                partition,
-                TransactionMethods.FENCE,
-                new FenceRequest(partition, key),
-                deadlineNanos,
-                TransactionStatus::toRedirect);
+        return view.getRouter()
+                .callLeader(
+                        partition,
+                        TransactionMethods.FENCE,
+                        new FenceRequest(partition, key),
+                        deadlineNanos,
+                        TransactionStatus::toRedirect)
+                .exceptionallyCompose(error -> view.getMap().slots().isDeleted(partition)
+                        ? CompletableFuture.completedFuture(new TransactionStatus.NoRecord())
+                        : CompletableFuture.failedFuture(error));
     }
 }

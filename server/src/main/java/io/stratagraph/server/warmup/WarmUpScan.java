@@ -12,7 +12,7 @@ import java.util.List;
  * otherwise make the JVM discard that code's compilations under load.
  */
 final class WarmUpScan {
-    private static final int PARTITION = 0;
+
     private static final List<Selection> SELECTIONS = List.of(
             new BackupMethods.Vertices(List.of(), null),
             new BackupMethods.Edges(List.of()),
@@ -25,9 +25,10 @@ final class WarmUpScan {
         try {
             PinnedSnapshot snapshot =
                     BackupMethods.SESSION_CODEC.fromBytes(session).snapshot();
-            String nodeName = snapshot.holders().get(PARTITION).getFirst();
+            int partition = snapshot.listPartitions().getFirst();
+            String nodeName = snapshot.getPreferredHolder(partition);
             for (Selection selection : SELECTIONS) {
-                PageRequest request = new PageRequest(snapshot.id(), PARTITION, nodeName, selection, null);
+                PageRequest request = new PageRequest(snapshot.id(), partition, nodeName, selection, null);
                 server.runOperation(
                         BackupMethods.READ_OPERATION,
                         BackupMethods.READ_PAGE.requestCodec().toBytes(request));

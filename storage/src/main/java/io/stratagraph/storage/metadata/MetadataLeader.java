@@ -367,6 +367,10 @@ final class MetadataLeader {
 
     /** Waits until this node has recorded the feature version of {@code map}, before its log holds it. */
     private CompletableFuture<Long> replicateMap(ClusterMap map) {
+        if (!map.slots().isDense() && !map.featureVersion().hasSparsePartitions()) {
+            throw new IllegalStateException("FeatureVersion=%d cannot store slots=%s"
+                    .formatted(map.featureVersion().getNumber(), map.slots()));
+        }
         return closed
                         || !map.isPlaced()
                         || membership

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -224,6 +225,11 @@ public final class MetadataService implements AutoCloseable {
             throw MetadataLeader.createNotLeaderError(config);
         }
         return requireLeader().handleHeartbeat(heartbeat);
+    }
+
+    /** Commits {@code change} of the map. Throws {@code RETRYABLE} unless this node leads. */
+    public CompletableFuture<ClusterMap> updateMap(UnaryOperator<ClusterMap> change) {
+        return requireLeader().updateMap(change);
     }
 
     private MetadataLeader requireLeader() {

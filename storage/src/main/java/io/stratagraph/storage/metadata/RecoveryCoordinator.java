@@ -1,10 +1,12 @@
 package io.stratagraph.storage.metadata;
 
 import io.stratagraph.model.FeatureVersion;
+import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.audit.GraphAudit;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.CommitDigests;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.cluster.Recovery;
 import io.stratagraph.protocol.cluster.RecoveryMethods;
@@ -16,14 +18,15 @@ import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -161,23 +164,23 @@ final class RecoveryCoordinator {
                 });
     }
 
-    private boolean isServing(List<Report> reports) {
+    private boolean isServing(Map<Integer, Report> reports) {
         Recovery recovery = mapSupplier.get().recovery();
         return recovery.isServing()
-                && reports.stream()
+                && reports.values().stream()
                         .allMatch(report -> report.epoch() == recovery.epoch() && report.status() == Status.SERVING);
     }
 
-    private long chooseEpoch(List<Report> reports) {
+    private long chooseEpoch(Map<Integer, Report> reports) {
         Recovery recovery = mapSupplier.get().recovery();
-        long highestEpoch = reports.stream()
+        long highestEpoch = reports.values().stream()
                 .mapToLong(Report::epoch)
                 .reduce(Math.max(recovery.epoch(), recovery.baseEpoch()), Math::max);
         return Recovery.createNextEpoch(highestEpoch, loop.getRandom().nextLong());
     }
 
     /** Asks for the stored maps again, because the nodes that elected the leaders may have started since. */
-    private CompletableFuture<Void> runEpoch(List<Report> probes) {
+    private CompletableFuture<Void> runEpoch(Map<Integer, Report> probes) {
         long epoch = chooseEpoch(probes);
         return adoptStoredMaps()
                 .thenCompose(_ -> mapUpdater.apply(map -> RecoveryRules.placeVoters(map, probes)))
@@ -190,7 +193,7 @@ final class RecoveryCoordinator {
                                         .thenApply(_ -> reports)))
                 .thenCompose(reports -> mapUpdater
                         .apply(map -> RecoveryRules.adoptNewestSchema(map, reports))
-                        .thenCompose(_ -> view.advancePast(reports.stream()
+                        .thenCompose(_ -> view.advancePast(reports.values().stream()
                                 .mapToLong(Report::highestTimestamp)
                                 .reduce(0, Math::max)))
                         .thenCompose(timestamp -> repairIfDamaged(epoch, timestamp, reports)))
@@ -198,7 +201,7 @@ final class RecoveryCoordinator {
                 .thenCompose(_ -> setPhase(epoch, Recovery.Phase.SERVING));
     }
 
-    private CompletableFuture<List<Report>> probePartitions() {
+    private CompletableFuture<Map<Integer, Report>> probePartitions() {
         return callAllPartitions(partition -> callPartition(partition, null, loop.getNanos() + PROBE_TIMEOUT_NANOS));
     }
 
@@ -219,7 +222,7 @@ final class RecoveryCoordinator {
      * Returns whether a loss was accepted, and fails if {@code lossFinder} later names other partitions. Before feature version 3, a front server may run a release that cannot pass on the consent.
      */
     private CompletableFuture<Boolean> waitForConsent(
-            List<Report> reports, Function<List<Report>, List<Integer>> lossFinder) {
+            Map<Integer, Report> reports, Function<Map<Integer, Report>, List<Integer>> lossFinder) {
         List<Integer> partitions = lossFinder.apply(reports);
         if (partitions.isEmpty() || !mapSupplier.get().featureVersion().includes(FeatureVersion.SEARCH_VALIDATION)) {
             return CompletableFuture.completedFuture(false);
@@ -239,7 +242,7 @@ final class RecoveryCoordinator {
         return consent.whenComplete((_, _) -> timer.cancel()).thenApply(_ -> true);
     }
 
-    private CompletableFuture<Void> repairIfDamaged(long epoch, long timestamp, List<Report> reports) {
+    private CompletableFuture<Void> repairIfDamaged(long epoch, long timestamp, Map<Integer, Report> reports) {
         List<Integer> damagedPartitions =
                 RecoveryRules.findDamagedPartitions(mapSupplier.get().schema(), reports);
         if (damagedPartitions.isEmpty()) {
@@ -289,8 +292,13 @@ final class RecoveryCoordinator {
     }
 
     /** Completes when every partition has {@code status} in {@code epoch} and no pending transaction. */
-    private CompletableFuture<List<Report>> advancePartitions(long epoch, Status status, long timestamp) {
-        Step step = new Step(epoch, status, timestamp, mapSupplier.get().getPartitionCount());
+    private CompletableFuture<Map<Integer, Report>> advancePartitions(long epoch, Status status, long timestamp) {
+        SlotTable slots = mapSupplier.get().slots();
+        Step step = new Step(
+                epoch,
+                status,
+                timestamp,
+                slots.isDense() ? slots.getServingCount() : CommitDigests.SPARSE_PARTITION_COUNT);
         long deadlineNanos = loop.getNanos() + STEP_TIMEOUT_NANOS;
         return callAllPartitions(partition -> advancePartition(partition, step, deadlineNanos));
     }
@@ -310,10 +318,13 @@ final class RecoveryCoordinator {
         });
     }
 
-    private CompletableFuture<List<Report>> callAllPartitions(IntFunction<CompletableFuture<Report>> call) {
-        return Futures.collectAll(IntStream.range(0, mapSupplier.get().getPartitionCount())
-                .mapToObj(call)
-                .toList());
+    private CompletableFuture<Map<Integer, Report>> callAllPartitions(IntFunction<CompletableFuture<Report>> call) {
+        Map<Integer, Report> reports = new TreeMap<>();
+        return Futures.collectAll(mapSupplier.get().partitions().stream()
+                        .map(partition ->
+                                call.apply(partition.id()).thenAccept(report -> reports.put(partition.id(), report)))
+                        .toList())
+                .thenApply(_ -> reports);
     }
 
     private CompletableFuture<Report> callPartition(int partition, @Nullable Step step, long deadlineNanos) {

@@ -14,11 +14,12 @@ import io.stratagraph.raft.UnanimousElection;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The decisions of a {@link RecoveryCoordinator}. Performs no I/O. Lists of reports are indexed by partition id. */
+/** The decisions of a {@link RecoveryCoordinator}. Performs no I/O. Reports are keyed by partition id, in that order. */
 final class RecoveryRules {
     private RecoveryRules() {}
 
@@ -77,12 +78,13 @@ final class RecoveryRules {
      * Returns {@code map} with every voter among its partition's replicas, as retiring if the map omits it. A group that
      * has lost a move can have its only copy on such a node. Every group exists, so from now on no empty disks may create one.
      */
-    static ClusterMap placeVoters(ClusterMap map, List<Report> reports) {
+    static ClusterMap placeVoters(ClusterMap map, Map<Integer, Report> reports) {
         List<PartitionPlacement> partitions = new ArrayList<>();
         for (PartitionPlacement partition : map.partitions()) {
-            List<String> voters = reports.get(partition.id()).voters().stream()
-                    .filter(name -> map.findNode(name) != null)
-                    .toList();
+            // A partition that was adopted after the reports were collected has none.
+            Report report = reports.get(partition.id());
+            List<String> voters = (report == null ? List.<String>of() : report.voters())
+                    .stream().filter(name -> map.findNode(name) != null).toList();
             partitions.add(addRetiringReplicas(partition, voters));
         }
         return map.withPlacements(map.metadata(), partitions, map.shards());
@@ -112,12 +114,11 @@ final class RecoveryRules {
     }
 
     /** Returns the partitions that were declared to need a repair, lack a commit which another one has, or lack claims of {@code schema}. */
-    static List<Integer> findDamagedPartitions(Schema schema, List<Report> reports) {
-        return IntStream.range(0, reports.size())
-                .filter(partition -> reports.get(partition).needsRepair()
-                        || lacksUniqueIndex(reports.get(partition).schema(), schema)
-                        || IntStream.range(0, reports.size()).anyMatch(other -> lacksCommit(reports, partition, other)))
-                .boxed()
+    static List<Integer> findDamagedPartitions(Schema schema, Map<Integer, Report> reports) {
+        return reports.keySet().stream()
+                .filter(partition -> getReport(reports, partition).needsRepair()
+                        || lacksUniqueIndex(getReport(reports, partition).schema(), schema)
+                        || reports.keySet().stream().anyMatch(other -> lacksCommit(reports, partition, other)))
                 .toList();
     }
 
@@ -125,21 +126,21 @@ final class RecoveryRules {
      * Returns the partitions that lack a commit although the operator has accepted no loss. Digests also differ without a loss
      * while only some partitions have begun to count, or have finished a repair.
      */
-    static List<Integer> findUnacceptedLosses(List<Report> reports) {
+    static List<Integer> findUnacceptedLosses(Map<Integer, Report> reports) {
         return findLosses(reports, _ -> true);
     }
 
     /** Like {@link #findUnacceptedLosses}, while the partitions that have not restarted still commit with each other. */
-    static List<Integer> findLossesOfRestartedPartitions(List<Report> reports) {
-        return findLosses(reports, partition -> reports.get(partition).status() == RecoveryMethods.Status.RESTARTED);
+    static List<Integer> findLossesOfRestartedPartitions(Map<Integer, Report> reports) {
+        return findLosses(
+                reports, partition -> getReport(reports, partition).status() == RecoveryMethods.Status.RESTARTED);
     }
 
     /** Compares the pairs of partitions of which one passes {@code filter}. */
-    private static List<Integer> findLosses(List<Report> reports, IntPredicate filter) {
-        List<Integer> comparable = IntStream.range(0, reports.size())
-                .filter(partition -> !reports.get(partition).needsRepair()
-                        && reports.get(partition).commitDigests().length > 0)
-                .boxed()
+    private static List<Integer> findLosses(Map<Integer, Report> reports, IntPredicate filter) {
+        List<Integer> comparable = reports.keySet().stream()
+                .filter(partition -> !getReport(reports, partition).needsRepair()
+                        && getReport(reports, partition).commitDigests().length > 0)
                 .toList();
         return comparable.stream()
                 .filter(partition -> comparable.stream()
@@ -148,9 +149,13 @@ final class RecoveryRules {
                 .toList();
     }
 
-    private static boolean lacksCommit(List<Report> reports, int partition, int other) {
-        return reports.get(partition).getCommitDigest(other)
-                        != reports.get(other).getCommitDigest(partition)
+    private static Report getReport(Map<Integer, Report> reports, int partition) {
+        return Objects.requireNonNull(reports.get(partition));
+    }
+
+    private static boolean lacksCommit(Map<Integer, Report> reports, int partition, int other) {
+        return getReport(reports, partition).getCommitDigest(other)
+                        != getReport(reports, other).getCommitDigest(partition)
                 && createAgeOrder(reports).compare(partition, other) <= 0;
     }
 
@@ -167,13 +172,14 @@ final class RecoveryRules {
     }
 
     /** A partition loses the end of its log, so of two that disagree, the one with the later commit is the intact one. */
-    static Comparator<Integer> createAgeOrder(List<Report> reports) {
-        return Comparator.comparingLong(partition -> reports.get(partition).getTimestampBeforeRepair(reports.size()));
+    static Comparator<Integer> createAgeOrder(Map<Integer, Report> reports) {
+        return Comparator.comparingLong(
+                partition -> getReport(reports, partition).getTimestampBeforeRepair(reports.size()));
     }
 
     /** Returns {@code map} with the newest schema that it or any partition has. */
-    static ClusterMap adoptNewestSchema(ClusterMap map, List<Report> reports) {
-        return map.withSchema(reports.stream()
+    static ClusterMap adoptNewestSchema(ClusterMap map, Map<Integer, Report> reports) {
+        return map.withSchema(reports.values().stream()
                 .map(Report::schema)
                 .reduce(map.schema(), (newest, schema) -> schema.version() > newest.version() ? schema : newest));
     }

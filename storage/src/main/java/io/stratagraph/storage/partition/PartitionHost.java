@@ -26,6 +26,7 @@ import io.stratagraph.storage.partition.state.PartitionState;
 import io.stratagraph.storage.partition.state.ResolvedTimestamps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collection;
@@ -64,7 +65,7 @@ public final class PartitionHost implements AutoCloseable {
     private final Int2ObjectMap<PartitionReplica> replicas = new Int2ObjectLinkedOpenHashMap<>();
 
     /** The partitions for which this loop is responsible, whether or not the node has a replica of them. */
-    private final IntSet ownedPartitions = new IntOpenHashSet();
+    private final IntSet ownedPartitions = new IntAVLTreeSet();
 
     /** The partitions whose data is being deleted, which cannot be opened until that is done. */
     private final IntSet removingPartitions = new IntOpenHashSet();
@@ -257,18 +258,21 @@ public final class PartitionHost implements AutoCloseable {
             return;
         }
         List<Integer> storedGroupIds = raftHost.getStoredGroupIds();
-        for (PartitionPlacement placement : map.partitions()) {
-            int partition = placement.id();
-            if (!ownedPartitions.contains(partition) || removingPartitions.contains(partition)) {
+        for (int partition : ownedPartitions.toIntArray()) {
+            PartitionPlacement placement = map.findPlacement(partition);
+            // The data of a partition that is newer than the map is kept.
+            if (removingPartitions.contains(partition)
+                    || (placement == null && !map.slots().isDeleted(partition))) {
                 continue;
             }
-            if (isAssigned(placement) && !replicas.containsKey(partition)) {
-                replicas.put(
-                        partition,
-                        new PartitionReplica(
-                                context, raftHost, partition, placement.initialVoters(), this::startCheckpoint));
-            } else if (!isAssigned(placement)
-                    && map.recovery().isMapConfirmed()
+            if (placement != null && isAssigned(placement)) {
+                if (!replicas.containsKey(partition)) {
+                    replicas.put(
+                            partition,
+                            new PartitionReplica(
+                                    context, raftHost, partition, placement.initialVoters(), this::startCheckpoint));
+                }
+            } else if (map.recovery().isMapConfirmed()
                     && (replicas.containsKey(partition)
                             || storedGroupIds.contains(partition)
                             || hasStoredState(context.store(), partition))) {
@@ -280,7 +284,7 @@ public final class PartitionHost implements AutoCloseable {
     }
 
     /** A crash in {@link #removeReplica} can keep the state of a replica whose Raft log is already discarded. */
-    public static boolean hasStoredState(KeyValueStore store, int partition) {
+    private static boolean hasStoredState(KeyValueStore store, int partition) {
         byte[] prefix = new PartitionKeys(partition).getPrefix();
         try (KeyValueIterator iterator = store.scan(prefix, KeyPrefixes.getPrefixEnd(prefix))) {
             return iterator.next();
@@ -313,14 +317,14 @@ public final class PartitionHost implements AutoCloseable {
 
     private void preloadCache() {
         replicas.forEach((partition, replica) -> {
-            String preferredLeader = context.view()
-                    .getMap()
-                    .getPlacement(partition)
-                    .listTargets()
-                    .getFirst();
+            PartitionPlacement placement = context.view().getMap().findPlacement(partition);
             PartitionState state = replica.getState();
             if (state != null
-                    && preferredLeader.equals(context.view().getConfig().name())) {
+                    && placement != null
+                    && placement
+                            .listTargets()
+                            .getFirst()
+                            .equals(context.view().getConfig().name())) {
                 state.getGraph().preloadCache();
             }
         });

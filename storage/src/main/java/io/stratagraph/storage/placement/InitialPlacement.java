@@ -32,16 +32,19 @@ public final class InitialPlacement {
             return map;
         }
         int[] positions = listPositions(storageNodes, config);
-        List<PartitionPlacement> partitions = IntStream.range(0, shape.partitionCount())
-                .mapToObj(id -> {
-                    List<String> replicas = choosePartitionReplicas(storageNodes, positions[id], shape.replicaCount());
-                    return new PartitionPlacement(id, replicas, replicas, List.of());
+        SlotTable slots = config.initialSlots();
+        List<PartitionPlacement> partitions = IntStream.range(0, positions.length)
+                .mapToObj(index -> {
+                    List<String> replicas =
+                            choosePartitionReplicas(storageNodes, positions[index], shape.replicaCount());
+                    return new PartitionPlacement(
+                            slots.getEntries().get(index).partition(), replicas, replicas, List.of());
                 })
                 .toList();
         List<ShardPlacement> shards =
-                placeShards(map.getNodes(NodeRole.INDEX), shape.partitionCount(), shape.indexReplicaCount(), 0);
+                placeShards(map.getNodes(NodeRole.INDEX), slots.listServingPartitions(), shape.indexReplicaCount(), 0);
         return map.withReplicaCounts(shape.replicaCount(), shape.indexReplicaCount())
-                .withSlots(SlotTable.divideEvenly(partitions.size()))
+                .withSlots(slots)
                 .withPlacements(
                         new PartitionPlacement(
                                 ClusterMap.METADATA_PARTITION,
@@ -56,16 +59,17 @@ public final class InitialPlacement {
         return Math.min(nodeCount / replicaCount, partitionCount);
     }
 
-    /** Divides the partitions into as many shards as {@code nodes} can hold, with ids from {@code firstId}. */
-    static List<ShardPlacement> placeShards(List<NodeInfo> nodes, int partitionCount, int replicaCount, int firstId) {
+    /** Divides {@code partitions} into as many shards as {@code nodes} can hold, with ids from {@code firstId}. */
+    static List<ShardPlacement> placeShards(
+            List<NodeInfo> nodes, List<Integer> partitions, int replicaCount, int firstId) {
         List<NodeInfo> orderedNodes = interleaveZones(nodes);
-        int shardCount = computeShardCount(nodes.size(), partitionCount, replicaCount);
+        int shardCount = computeShardCount(nodes.size(), partitions.size(), replicaCount);
         return IntStream.range(0, shardCount)
                 .mapToObj(index -> new ShardPlacement(
                         firstId + index,
-                        IntStream.range(0, partitionCount)
-                                .filter(partition -> partition % shardCount == index)
-                                .boxed()
+                        IntStream.range(0, partitions.size())
+                                .filter(position -> position % shardCount == index)
+                                .mapToObj(partitions::get)
                                 .toList(),
                         chooseReplicas(rotateNodes(orderedNodes, index * replicaCount), replicaCount),
                         List.of()))
@@ -77,7 +81,7 @@ public final class InitialPlacement {
      * large cluster skip the first one.
      */
     private static int[] listPositions(List<NodeInfo> nodes, NodeConfig config) {
-        int partitionCount = config.shape().partitionCount();
+        int partitionCount = config.initialSlots().getEntries().size();
         List<Integer> skippedPositions = IntStream.range(0, nodes.size())
                 .filter(index ->
                         config.metadataVoters().containsKey(nodes.get(index).name()))

@@ -157,7 +157,7 @@ public final class PlacementAgent implements AutoCloseable {
 
     /** Returns null if no warm node can take over, which leaves the choice to Raft. */
     private @Nullable String findSuccessor(RaftGroup group, List<String> warmNames) {
-        if (!view.isReady()) {
+        if (!isPlaced(group)) {
             return null;
         }
         return new SuccessorPlanner(view.getMap(), view.getConfig().name())
@@ -174,7 +174,7 @@ public final class PlacementAgent implements AutoCloseable {
                 group.getGroupId(),
                 isLeader,
                 group.hasRejoined(),
-                isLeader && view.isReady() && createReconciler(group).isSettled(),
+                isLeader && isPlaced(group) && createReconciler(group).isSettled(),
                 getState(group).requestRate);
     }
 
@@ -199,6 +199,7 @@ public final class PlacementAgent implements AutoCloseable {
             state.requestRate += (currentRate - state.requestRate) / TICKS_PER_SECOND;
             state.requestCount = requestCount;
             boolean canTransfer = group.isLeaderReady()
+                    && isPlaced(group)
                     && createReconciler(group).findPreferredLeaderStep().isPresent();
             state.stableLeaderTicks = canTransfer ? state.stableLeaderTicks + 1 : 0;
             if (!state.isStepRunning && findStep(group).isPresent()) {
@@ -262,7 +263,9 @@ public final class PlacementAgent implements AutoCloseable {
     }
 
     private Optional<Step> findStep(RaftGroup group) {
-        if (!group.isLeaderReady() || !view.getMap().recovery().isMapConfirmed()) {
+        if (!group.isLeaderReady()
+                || !isPlaced(group)
+                || !view.getMap().recovery().isMapConfirmed()) {
             return Optional.empty();
         }
         GroupReconciler reconciler = createReconciler(group);
@@ -278,7 +281,15 @@ public final class PlacementAgent implements AutoCloseable {
         return STABLE_LEADER_TICKS + getTransferRank(group) * WARM_UP_TICKS;
     }
 
+    /** A group can outlast its entry in the map: until an unconfirmed map is confirmed, and while a step is running. */
+    private boolean isPlaced(RaftGroup group) {
+        return view.isReady() && view.getMap().findPlacement(group.getGroupId()) != null;
+    }
+
     private int getTransferRank(RaftGroup group) {
+        if (!isPlaced(group)) {
+            return 0;
+        }
         ClusterMap map = view.getMap();
         String target = map.getPlacement(group.getGroupId()).listTargets().getFirst();
         long earlierCount = map.partitions().stream()

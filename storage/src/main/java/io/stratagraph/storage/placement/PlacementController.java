@@ -7,6 +7,7 @@ import io.stratagraph.protocol.cluster.MetadataProtocol.Heartbeat;
 import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.cluster.NodeStatus;
+import io.stratagraph.protocol.cluster.PartitionPlacement;
 import io.stratagraph.protocol.cluster.PeerLink;
 import io.stratagraph.protocol.cluster.Placement;
 import io.stratagraph.protocol.cluster.ShardPlacement;
@@ -211,10 +212,11 @@ public final class PlacementController {
 
     private void assessLeaders(ClusterMap map, Heartbeat heartbeat, ClusterHealth health) {
         for (NodeStatus.Replica replica : heartbeat.status().replicas()) {
-            if (replica.leader()) {
-                int partition = replica.partition();
+            int partition = replica.partition();
+            PartitionPlacement placement = map.findPlacement(partition);
+            if (replica.leader() && placement != null) {
                 health.ledPartitions().add(partition);
-                if (replica.settled() && isCurrent(heartbeat, map.getPlacement(partition))) {
+                if (replica.settled() && isCurrent(heartbeat, placement)) {
                     health.settledPartitions().add(partition);
                 }
                 double average = requestRates.getOrDefault(partition, 0.0);

@@ -81,7 +81,7 @@ final class PlacementPlanner {
         ReplicaPlanner replicas = planReplicas(NodeRole.INDEX, sets, map.indexReplicaCount());
         // Nodes that suffice for a further shard wait for it, instead of first copying a larger one.
         boolean expectsMoreShards = InitialPlacement.computeShardCount(
-                        replicas.getCandidates().size(), map.getPartitionCount(), map.indexReplicaCount())
+                        replicas.getCandidates().size(), map.slots().getServingCount(), map.indexReplicaCount())
                 > sets.size();
         if (!expectsMoreShards && !map.isBuildingShards() && sets.stream().noneMatch(ReplicaSet::isMoving)) {
             replicas.occupyIdleNodes();

@@ -61,7 +61,7 @@ final class ShardPlanner {
                 .toList();
         List<ShardPlacement> shards = InitialPlacement.placeShards(
                 nodes,
-                map.getPartitionCount(),
+                map.slots().listServingPartitions(),
                 map.indexReplicaCount(),
                 map.shards().getLast().id() + 1);
         if (shards.size() <= map.shards().size()

@@ -51,7 +51,7 @@ class PlacementPlannerTest {
     /** Every move that is in progress has finished, and every node but {@code failedNodes} is up. */
     private static ClusterHealth createHealth(ClusterMap map, String... failedNodes) {
         Set<String> failed = Set.of(failedNodes);
-        Set<Integer> ids = IntStream.range(-1, map.getPartitionCount()).boxed().collect(Collectors.toSet());
+        Set<Integer> ids = Set.copyOf(map.listGroupIds());
         Set<String> up = map.nodes().stream()
                 .map(NodeInfo::name)
                 .filter(name -> !failed.contains(name))
@@ -90,7 +90,7 @@ class PlacementPlannerTest {
     @Property(tries = 40, seed = "1")
     void spreadsReplicasOverZonesThatAppearLater(@ForAll @IntRange(min = 3, max = 20) int nodeCount) {
         ClusterMap map = planUntilStable(addNodes(createMap(nodeCount, 2, 1), NodeRole.STORAGE, 6, 3), "storage1");
-        IntStream.range(-1, map.getPartitionCount())
+        map.listGroupIds()
                 .forEach(partition -> assertThat(map.getPlacement(partition).replicas().stream()
                                 .map(name -> map.findNode(name).zone())
                                 .distinct())

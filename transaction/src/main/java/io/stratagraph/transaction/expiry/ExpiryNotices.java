@@ -13,7 +13,6 @@ import io.stratagraph.transaction.TransactionManager;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 
 /** Tells the operator what keeps expiry from removing elements: values that are no time, or an unfinished restore. */
 public final class ExpiryNotices {
@@ -53,8 +52,8 @@ public final class ExpiryNotices {
         if (!map.featureVersion().includes(FeatureVersion.SEARCH_VALIDATION)) {
             return CompletableFuture.completedFuture(List.of());
         }
-        return Futures.collectAll(IntStream.range(0, map.getPartitionCount())
-                        .mapToObj(this::fetchRules)
+        return Futures.collectAll(map.slots().listServingPartitions().stream()
+                        .map(this::fetchRules)
                         .toList())
                 .thenApply(reported -> map.schema().expiryRules().stream()
                         .filter(rule -> reported.stream().anyMatch(rules -> rules.contains(rule)))

@@ -126,7 +126,7 @@ final class ExpiryRound {
                 partition, sweeper.view.getEpoch(timestamp), timestamp, new ExpiryScan(rules, nowMillis, cursor));
         int maxFoundCount = Math.min(
                 MAX_FOUND_COUNT,
-                sweeper.options.edgeBatchSize() * sweeper.view.getMap().getPartitionCount());
+                sweeper.options.edgeBatchSize() * sweeper.view.getMap().slots().getServingCount());
         return sweeper.view
                 .getRouter()
                 .callLeader(

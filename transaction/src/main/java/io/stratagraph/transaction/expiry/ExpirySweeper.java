@@ -9,12 +9,14 @@ import io.stratagraph.runtime.Rpc;
 import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.transaction.TransactionManager;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The expiry of one front server: it confirms the time, and runs one {@link PartitionSweep} per partition. Confined to the
+ * The expiry of one front server: it confirms the time, and runs one {@link PartitionSweep} per serving partition. Confined to the
  * lane that sends heartbeats, which keep its cluster map current without any request.
  *
  * <p>An element is removed only by a transaction that validates its time, under the schema version of its rule, at a time from the
@@ -28,9 +30,9 @@ public final class ExpirySweeper implements AutoCloseable {
     final TransactionManager transactions;
     final ExpiryOptions options;
     final ExpiryMetrics metrics;
+    final Set<Integer> sweptPartitions = new HashSet<>();
 
     private final Rpc rpc;
-    private int sweepCount;
 
     /** From the last round of the {@link MajorityClock}; empty if that had no majority. */
     private OptionalLong confirmedMillis = OptionalLong.empty();
@@ -70,8 +72,10 @@ public final class ExpirySweeper implements AutoCloseable {
     }
 
     private void pollCluster() {
-        while (sweepCount < view.getMap().getPartitionCount()) {
-            new PartitionSweep(this, sweepCount++).runRound();
+        for (int partition : view.getMap().slots().listServingPartitions()) {
+            if (sweptPartitions.add(partition)) {
+                new PartitionSweep(this, partition).runRound();
+            }
         }
         if (view.getMap().schema().expiryRules().isEmpty()) {
             confirmedMillis = OptionalLong.empty();

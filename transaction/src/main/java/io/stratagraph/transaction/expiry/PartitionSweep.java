@@ -19,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One front server's sweep of one partition, as an endless series of rounds. A round acquires the partition's lease, runs one
+ * One front server's sweep of one partition, as a series of rounds that ends when the partition no longer serves. A round acquires the partition's lease, runs one
  * {@link ExpiryRound}, and continues the drops of marked vertices. A <b>pass</b> covers the vertices and then the edges.
  */
 final class PartitionSweep {
@@ -64,6 +64,10 @@ final class PartitionSweep {
     }
 
     void runRound() {
+        if (!sweeper.view.getMap().slots().isServing(partition)) {
+            sweeper.sweptPartitions.remove(partition);
+            return;
+        }
         long startNanos = sweeper.loop.getNanos();
         long idleNanos = sweeper.options.getLeaseNanos() / IDLE_REQUESTS_PER_LEASE;
         CompletableFuture<Long> removal = acquireLease(startNanos + idleNanos)
@@ -164,7 +168,7 @@ final class PartitionSweep {
     private long computeDurationNanos(ExpiryRound round, long addedCount) {
         ClusterMap map = sweeper.view.getMap();
         long durationNanos = pacing.chargeRound(round.getRemovedCount(), round.getExaminedCount(), addedCount)
-                * map.getPartitionCount()
+                * map.slots().getServingCount()
                 / map.getNodes(NodeRole.STORAGE).size();
         return isAtPassStart()
                 ? Math.max(durationNanos, sweeper.options.pollInterval().toNanos())

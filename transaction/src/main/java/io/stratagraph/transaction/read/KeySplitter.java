@@ -14,37 +14,37 @@ final class KeySplitter {
         void acceptChain(int partition, int firstKeyIndex, int keyCount);
     }
 
-    /** By partition; all 0 between two calls, unless {@code isInterrupted}. */
+    /** By {@link SlotTable#getServingIndex}; all 0 between two calls, unless {@code isInterrupted}. */
     private int[] keyCounts = {};
 
     private int[] firstKeyIndexes = {};
-    private int[] usedPartitions = {};
+    private int[] usedServingIndexes = {};
 
     /** Whether the last call ended with an exception. */
     private boolean isInterrupted;
 
     /** Sets {@code nextKeyIndexes[i]} to the index of the key that follows key {@code i} in its chain, if one does. */
     void splitKeys(Object[] keys, SlotTable slots, int[] nextKeyIndexes, ChainConsumer consumer) {
-        if (isInterrupted || keyCounts.length < slots.getPartitionCount()) {
-            keyCounts = new int[slots.getPartitionCount()];
+        if (isInterrupted || keyCounts.length < slots.getServingCount()) {
+            keyCounts = new int[slots.getServingCount()];
             firstKeyIndexes = new int[keyCounts.length];
-            usedPartitions = new int[keyCounts.length + 1];
+            usedServingIndexes = new int[keyCounts.length + 1];
         }
         isInterrupted = true;
         int usedCount = 0;
         for (int index = nextKeyIndexes.length - 1; index >= 0; index--) {
-            int partition = slots.getPartition(ReadOperation.getSlot(keys[index]));
-            nextKeyIndexes[index] = firstKeyIndexes[partition];
-            firstKeyIndexes[partition] = index;
+            int servingIndex = slots.getServingIndex(ReadOperation.getSlot(keys[index]));
+            nextKeyIndexes[index] = firstKeyIndexes[servingIndex];
+            firstKeyIndexes[servingIndex] = index;
             // A branch on whether the partition is new would be mispredicted for most keys.
-            usedPartitions[usedCount] = partition;
-            usedCount += 1 - Integer.signum(keyCounts[partition]++);
+            usedServingIndexes[usedCount] = servingIndex;
+            usedCount += 1 - Integer.signum(keyCounts[servingIndex]++);
         }
         for (int index = 0; index < usedCount; index++) {
-            int partition = usedPartitions[index];
-            int keyCount = keyCounts[partition];
-            keyCounts[partition] = 0;
-            consumer.acceptChain(partition, firstKeyIndexes[partition], keyCount);
+            int servingIndex = usedServingIndexes[index];
+            int keyCount = keyCounts[servingIndex];
+            keyCounts[servingIndex] = 0;
+            consumer.acceptChain(slots.getServingPartition(servingIndex), firstKeyIndexes[servingIndex], keyCount);
         }
         isInterrupted = false;
     }

@@ -1,7 +1,9 @@
 package io.stratagraph.transaction.read;
 
 import io.micrometer.core.instrument.Counter;
+import io.stratagraph.model.SlotTable;
 import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.PartitionRouter;
 import io.stratagraph.protocol.cluster.ReadPolicy;
 import io.stratagraph.protocol.storage.ReadBatch;
 import io.stratagraph.protocol.storage.ReadOperation;
@@ -12,7 +14,8 @@ import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.runtime.work.WorkClass;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,8 +40,8 @@ public final class ReadBatcher implements ReadLoad {
     private final PacedReads pacedReads;
     private final TemplateCache<ReadOperation, byte[]> templates = new TemplateCache<>();
 
-    /** The short reads of partition {@code p} are at index {@code 2 * p}, and its background reads follow. */
-    private final List<ReadQueue> queues = new ArrayList<>();
+    /** The key is {@code 2 * p} for the short reads of partition {@code p}, and one more for its background reads. */
+    private final Int2ObjectMap<ReadQueue> queues = new Int2ObjectLinkedOpenHashMap<>();
 
     private boolean isTickScheduled;
     private long queueDelayNanos;
@@ -81,13 +84,19 @@ public final class ReadBatcher implements ReadLoad {
     }
 
     private void enqueuePart(ReadPart part) {
-        int index = 2 * part.getPartition() + (part.getContext().getWorkClass() == WorkClass.BACKGROUND ? 1 : 0);
-        while (queues.size() <= index) {
-            int partition = queues.size() / 2;
-            queues.add(new ReadQueue(
-                    this, runtime, partition, view.getRouter().getRoute(partition), queues.size() % 2 == 1));
+        int partition = part.getPartition();
+        if (view.getMap().slots().isDeleted(partition)) {
+            part.fail(PartitionRouter.createAbsenceError(partition));
+            return;
         }
-        queues.get(index).add(part);
+        boolean isBackground = part.getContext().getWorkClass() == WorkClass.BACKGROUND;
+        int key = 2 * partition + (isBackground ? 1 : 0);
+        ReadQueue queue = queues.get(key);
+        if (queue == null) {
+            queue = new ReadQueue(this, runtime, partition, view.getRouter().getRoute(partition), isBackground);
+            queues.put(key, queue);
+        }
+        queue.add(part);
     }
 
     /** Returns the template of {@code operation}, which has no keys. */
@@ -134,17 +143,21 @@ public final class ReadBatcher implements ReadLoad {
     private void tick() {
         isTickScheduled = false;
         long nowNanos = runtime.getLoop().getNanos();
-        long[] delaysNanos = new long[(queues.size() + 1) / 2];
+
         waitingReadCount = 0;
         // A failed read may start another, which may add a queue.
-        for (int index = 0; index < queues.size(); index++) {
-            ReadQueue queue = queues.get(index);
+        for (ReadQueue queue : List.copyOf(queues.values())) {
             if (queue.tick(nowNanos)) {
                 scheduleTick();
                 waitingReadCount += queue.outage.isActive() ? queue.partCount : 0;
             }
         }
-        Arrays.setAll(delaysNanos, partition -> queues.get(2 * partition).getQueueDelayNanos(nowNanos));
+        SlotTable slots = view.getMap().slots();
+        long[] delaysNanos = new long[slots.getServingCount()];
+        Arrays.setAll(delaysNanos, index -> {
+            ReadQueue queue = queues.get(2 * slots.getServingPartition(index));
+            return queue == null ? 0 : queue.getQueueDelayNanos(nowNanos);
+        });
         Arrays.sort(delaysNanos);
         queueDelayNanos = delaysNanos[delaysNanos.length / 2];
     }

@@ -18,7 +18,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads all matching vertices or edges of a snapshot, in partition order and then key order.
+ * Reads all matching vertices or edges of a snapshot, partition by partition in slot order, and then in key order. A
+ * partition is named here by its index among the snapshot's serving partitions, not by its id.
  *
  * <p>The first round trip reads a small chunk of every partition, which finishes a small graph and most limits. Later
  * round trips continue one partition at a time, which bounds the load that one scan puts on the cluster. A scan with a

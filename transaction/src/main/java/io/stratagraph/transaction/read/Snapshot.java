@@ -92,7 +92,7 @@ public final class Snapshot {
     }
 
     public int getPartitionCount() {
-        return slots.getPartitionCount();
+        return slots.getServingCount();
     }
 
     public ReadCounters getCounters() {
@@ -176,8 +176,9 @@ public final class Snapshot {
                 .thenApply(List::getFirst);
     }
 
-    /** Reads one page of {@code scan} from {@code partition}. */
-    CompletableFuture<ReadResult> readPartition(int partition, ReadOperation scan) {
+    /** Reads one page of {@code scan} from the partition at {@code servingIndex}, which is below {@link #getPartitionCount}. */
+    CompletableFuture<ReadResult> readPartition(int servingIndex, ReadOperation scan) {
+        int partition = slots.getServingPartition(servingIndex);
         StratagraphException cancellation = context.getCancellation();
         return cancellation != null
                 ? CompletableFuture.failedFuture(cancellation)

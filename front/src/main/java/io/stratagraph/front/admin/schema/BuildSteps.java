@@ -137,7 +137,7 @@ final class BuildSteps {
 
     /** Removes the dropping indexes of {@code schema}, or returns false while a transaction may still read them. */
     CompletableFuture<Boolean> removeSettledDrops(Schema schema) {
-        return Futures.collectAll(view.getMap().partitions().stream()
+        return Futures.collectAll(view.getMap().listServingPartitions().stream()
                         .map(partition -> testSettled(partition.id(), schema))
                         .toList())
                 .thenCompose(settled -> settled.contains(false)

@@ -96,7 +96,7 @@ public final class IndexActivator {
 
     private CompletableFuture<BuildProgress> pollEdgeOrders(List<EdgeOrder> orders) {
         long deadlineNanos = loop.getNanos() + REQUEST_TIMEOUT_NANOS;
-        return Futures.collectAll(view.getMap().partitions().stream()
+        return Futures.collectAll(view.getMap().listServingPartitions().stream()
                         .map(partition -> view.getRouter()
                                 .callLeader(
                                         partition.id(),

@@ -2,6 +2,7 @@ package io.stratagraph.storage.partition.leader;
 
 import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.SlotRange;
+import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.query.SearchCondition;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.cluster.ClusterMap;
@@ -112,7 +113,8 @@ public final class LeaderTerm {
             proposedFeatureVersion = map.featureVersion();
             batcher.append(new Command.RaiseFeatureVersion(proposedFeatureVersion));
         }
-        SlotRange slots = map.isPlaced() ? map.slots().getRange(state.getPartition()) : proposedSlots;
+        SlotTable.Entry entry = map.slots().findEntry(state.getPartition());
+        SlotRange slots = entry == null ? proposedSlots : entry.slots();
         if (proposedSlots.equals(SlotRange.ALL) && slots.isNarrowerThan(proposedSlots)) {
             proposedSlots = slots;
             batcher.append(new Command.NarrowSlots(slots));

@@ -55,7 +55,7 @@ public final class ReplicaLimits {
         if (isDue) {
             nextRefreshNanos = context.loop().getNanos() + REFRESH_PERIOD_NANOS;
         }
-        List<String> replicas = map.partitions().get(partition).replicas();
+        List<String> replicas = map.listReplicas(partition);
         limitsByNode.keySet().retainAll(replicas);
         recordLimits(context.view().getConfig().name(), ownLimits);
         for (String name : replicas) {

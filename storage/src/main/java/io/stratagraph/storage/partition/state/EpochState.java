@@ -1,10 +1,10 @@
 package io.stratagraph.storage.partition.state;
 
+import io.stratagraph.protocol.cluster.CommitDigests;
 import io.stratagraph.protocol.cluster.Recovery;
 import io.stratagraph.protocol.cluster.RecoveryMethods.Status;
 import io.stratagraph.protocol.cluster.RecoveryMethods.Step;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -46,24 +46,20 @@ public final class EpochState {
 
     private boolean needsRepair;
 
-    /**
-     * By partition id: the epoch in which counting began plus the ids of all commits since then in which that partition
-     * took part. Empty in the first epoch, whose log entries replicas may have applied in release 0.1.0. Until a repair
-     * has finished, one more element holds the highest commit timestamp from before its first attempt.
-     */
-    private long[] commitDigests;
+    /** Not counting in the first epoch, whose log entries replicas may have applied in release 0.1.0. */
+    private final CommitDigests commitDigests;
 
     EpochState(Stored stored) {
         epoch = stored.epoch();
         status = stored.status();
         raftEpoch = stored.raftEpoch();
         needsRepair = stored.needsRepair();
-        commitDigests = stored.commitDigests().clone();
+        commitDigests = new CommitDigests(stored.commitDigests().clone());
         epochEnds = new ArrayList<>(stored.epochEnds());
     }
 
     public Stored toStored() {
-        return new Stored(epoch, status, raftEpoch, needsRepair, commitDigests.clone(), List.copyOf(epochEnds));
+        return new Stored(epoch, status, raftEpoch, needsRepair, commitDigests.toArray(), List.copyOf(epochEnds));
     }
 
     public long getEpoch() {
@@ -101,10 +97,8 @@ public final class EpochState {
     }
 
     void recordCommit(long transactionId, int[] participants) {
-        if (commitDigests.length > 0) {
-            for (int participant : participants) {
-                commitDigests[participant] += transactionId;
-            }
+        for (int participant : participants) {
+            commitDigests.addCommit(participant, transactionId);
         }
     }
 
@@ -131,22 +125,14 @@ public final class EpochState {
             endEpoch(intentLogEnd, nextIndexId);
         } else if (step.status() == Status.REPAIRING) {
             needsRepair = true;
-            keepAge(step.partitionCount(), highestCommitTimestamp);
-        } else if (status == Status.REPAIRING || commitDigests.length == 0) {
+            // The repair's own commits raise that timestamp, by which a later attempt tells the intact partition.
+            commitDigests.keepRepairTimestamp(step.partitionCount(), highestCommitTimestamp);
+        } else if (status == Status.REPAIRING || !commitDigests.isCounting()) {
             needsRepair = false;
-            commitDigests = new long[step.partitionCount()];
-            Arrays.fill(commitDigests, epoch);
+            commitDigests.resetDigests(step.partitionCount(), epoch);
         }
         epoch = step.epoch();
         status = step.status();
-    }
-
-    /** The repair's own commits raise the highest commit timestamp, by which a later attempt tells the intact partition. */
-    private void keepAge(int partitionCount, long highestCommitTimestamp) {
-        if (commitDigests.length <= partitionCount) {
-            commitDigests = Arrays.copyOf(commitDigests, partitionCount + 1);
-            commitDigests[partitionCount] = highestCommitTimestamp;
-        }
     }
 
     private void endEpoch(long intentLogEnd, int nextIndexId) {

@@ -1,9 +1,13 @@
 package io.stratagraph.storage.partition.state;
 
+import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.storage.graph.GraphEngine;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The layout of a node's state store: {@code 1 | partition (2 bytes) | section | suffix}, or {@code 0} for metadata. */
@@ -31,6 +35,21 @@ public record PartitionKeys(int partition) {
 
     public static int getBloomPrefixLength() {
         return GraphEngine.getBloomPrefixLength(SECTION_PREFIX_LENGTH);
+    }
+
+    /** Returns the ids of the partitions that have a key in {@code store}, in order. */
+    public static List<Integer> listStoredPartitions(KeyValueReader store) {
+        List<Integer> partitions = new ArrayList<>();
+        for (int next = 0; next < SlotTable.PARTITION_ID_COUNT; next = partitions.getLast() + 1) {
+            try (KeyValueIterator iterator =
+                    store.scan(new PartitionKeys(next).getPrefix(), new byte[] {PARTITION_TAG + 1})) {
+                if (!iterator.next()) {
+                    break;
+                }
+                partitions.add((int) ByteBuffer.wrap(iterator.getKey()).getChar(1));
+            }
+        }
+        return partitions;
     }
 
     public byte[] getPrefix() {

@@ -2,6 +2,7 @@ package io.stratagraph.storage.partition.state;
 
 import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.SlotRange;
+import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.Version;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.schema.Schema;
@@ -321,9 +322,9 @@ public final class PartitionState implements AutoCloseable {
 
     /** Returns the slots whose keys the partition serves: the stored ones, or those of the cluster map until they are stored. */
     public SlotRange getOwnedSlots() {
-        return storedSlots.equals(SlotRange.ALL) && view.getMap().isPlaced()
-                ? view.getMap().slots().getRange(getPartition())
-                : storedSlots;
+        SlotTable.Entry entry =
+                storedSlots.equals(SlotRange.ALL) ? view.getMap().slots().findEntry(getPartition()) : null;
+        return entry == null ? storedSlots : entry.slots();
     }
 
     /** Returns why a request for other slots is refused. */

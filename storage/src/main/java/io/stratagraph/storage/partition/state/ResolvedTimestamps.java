@@ -31,6 +31,10 @@ public final class ResolvedTimestamps implements OutcomeTable.ResolutionOracle {
 
     @Override
     public boolean hasResolved(int partition, long attemptTimestamp) {
+        if (context.view().getMap().slots().isDeleted(partition)) {
+            peers.remove(partition);
+            return true;
+        }
         long nowNanos = context.loop().getNanos();
         Peer peer = peers.get(partition);
         if (peer == null) {
@@ -49,8 +53,11 @@ public final class ResolvedTimestamps implements OutcomeTable.ResolutionOracle {
     }
 
     private void poll(int partition, Peer peer) {
-        List<String> replicas =
-                context.view().getMap().partitions().get(partition).replicas();
+        List<String> replicas = context.view().getMap().listReplicas(partition);
+        if (replicas.isEmpty()) {
+            // The partition is newer than this node's map, which a heartbeat will replace.
+            return;
+        }
         NodeAddress address =
                 context.view().getRouter().getAddress(replicas.get(Math.floorMod(peer.replicaIndex, replicas.size())));
         context.runtime()

@@ -53,12 +53,22 @@ public final class ClusterNode {
     /** Makes the next process one of a release that supports {@code featureVersions}. */
     public void installRelease(VersionRange featureVersions) {
         config = new NodeConfig(
-                config.node(), config.metadataVoters(), config.shape(), config.cacheBytes(), featureVersions);
+                config.node(),
+                config.metadataVoters(),
+                config.shape(),
+                config.cacheBytes(),
+                featureVersions,
+                config.initialSlots());
     }
 
     void setMetadataVoters(Map<String, NodeAddress> metadataVoters) {
         config = new NodeConfig(
-                config.node(), metadataVoters, config.shape(), config.cacheBytes(), config.featureVersions());
+                config.node(),
+                metadataVoters,
+                config.shape(),
+                config.cacheBytes(),
+                config.featureVersions(),
+                config.initialSlots());
     }
 
     /** Starts a process unless one is running or the node is retired. A storage node draws its loop count anew. */

@@ -1,5 +1,6 @@
 package io.stratagraph.verification.simulator.cluster;
 
+import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.Decommission;
@@ -46,9 +47,9 @@ public final class OperatorClient {
 
     /** Runs {@code node decommission} for {@code lostNodes} and {@code cluster recover}, both with {@code --accept-data-loss}. */
     public CompletableFuture<?> acceptDataLoss(Supplier<List<String>> lostNodes, Consumer<Outage> outageListener) {
-        List<Integer> partitions = IntStream.range(
-                        ClusterMap.METADATA_PARTITION,
-                        cluster.getLayout().shape().partitionCount())
+        List<Integer> partitions = IntStream.concat(
+                        IntStream.of(ClusterMap.METADATA_PARTITION),
+                        cluster.getInitialSlots().getEntries().stream().mapToInt(SlotTable.Entry::partition))
                 .boxed()
                 .toList();
         return callWithRetries(front -> pollWithConsent(front, lostNodes.get(), partitions, outageListener))

@@ -1,5 +1,7 @@
 package io.stratagraph.verification.simulator.cluster;
 
+import io.stratagraph.model.FeatureVersion;
+import io.stratagraph.model.SlotTable;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.protocol.cluster.NodeRole;
@@ -24,12 +26,19 @@ public final class SimulatedCluster {
 
     private final Simulation simulation;
     private final SimulatedLayout layout;
+    private final SlotTable initialSlots;
     private Map<String, NodeAddress> metadataVoters = new LinkedHashMap<>();
     private final List<ClusterNode> nodes = new ArrayList<>();
     private final Map<String, ClusterNode> nodesEverAdded = new HashMap<>();
 
     /** Creates and starts the nodes {@code storage1}, {@code index1}, {@code front1} and so on. */
     public SimulatedCluster(Simulation simulation, SimulatedLayout layout) {
+        this(simulation, layout, SlotTable.divideEvenly(layout.shape().partitionCount()));
+    }
+
+    /** Like the other constructor, with the partitions of {@code initialSlots}. */
+    public SimulatedCluster(Simulation simulation, SimulatedLayout layout, SlotTable initialSlots) {
+        this.initialSlots = initialSlots;
         this.simulation = simulation;
         this.layout = layout;
         for (int index = 0; index < layout.shape().storageNodeCount(); index++) {
@@ -53,7 +62,13 @@ public final class SimulatedCluster {
                 machine.getName(), role, machine.getAddress(), machine.getAddress(), layout.getZone(number));
         ClusterNode node = new ClusterNode(
                 machine,
-                new NodeConfig(info, metadataVoters, layout.shape(), layout.cacheBytes()),
+                new NodeConfig(
+                        info,
+                        metadataVoters,
+                        layout.shape(),
+                        layout.cacheBytes(),
+                        FeatureVersion.SUPPORTED,
+                        initialSlots),
                 layout,
                 simulation.getRandom());
         nodesEverAdded.put(machine.getName(), node);
@@ -110,6 +125,10 @@ public final class SimulatedCluster {
 
     public Simulation getSimulation() {
         return simulation;
+    }
+
+    public SlotTable getInitialSlots() {
+        return initialSlots;
     }
 
     public SimulatedLayout getLayout() {

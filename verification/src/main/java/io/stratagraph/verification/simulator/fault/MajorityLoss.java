@@ -42,8 +42,8 @@ public final class MajorityLoss {
     /** Begins the interval whose writes are lost: saves the disks of the majority, and stops the minority. */
     public void beginLostInterval() {
         ClusterMap map = cluster.getReadyFronts().getFirst().view().getMap();
-        PartitionPlacement partition =
-                map.getPlacement(random.nextInt(ClusterMap.METADATA_PARTITION, map.getPartitionCount()));
+        List<Integer> groupIds = map.listGroupIds();
+        PartitionPlacement partition = map.getPlacement(groupIds.get(random.nextInt(groupIds.size())));
         List<String> names = new ArrayList<>(partition.replicas());
         Collections.shuffle(names, random);
         for (String name : names) {

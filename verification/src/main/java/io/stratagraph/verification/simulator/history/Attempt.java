@@ -1,7 +1,7 @@
 package io.stratagraph.verification.simulator.history;
 
 import io.stratagraph.model.ElementId;
-import io.stratagraph.model.Slots;
+import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.schema.Schema;
 import java.util.ArrayList;
@@ -54,12 +54,12 @@ public final class Attempt {
         return Integer.parseInt(id, 1, id.indexOf('-'), 10);
     }
 
-    VertexRecord createReceipt(ElementId neighbor, int partitionCount) {
+    VertexRecord createReceipt(ElementId neighbor, SlotTable slots) {
         hasReceipt = true;
-        int partition = Slots.getPartition(neighbor.getSlot(), partitionCount);
+        int partition = slots.getPartition(neighbor.getSlot());
         for (int suffix = 0; ; suffix++) {
             ElementId id = ElementId.of("r" + number + "-" + suffix);
-            if (Slots.getPartition(id.getSlot(), partitionCount) == partition) {
+            if (slots.getPartition(id.getSlot()) == partition) {
                 return new VertexRecord(id, RECEIPT_LABEL, Map.of());
             }
         }

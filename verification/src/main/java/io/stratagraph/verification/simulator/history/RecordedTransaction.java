@@ -2,6 +2,7 @@ package io.stratagraph.verification.simulator.history;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.FeatureVersion;
+import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class RecordedTransaction {
     private final GraphTransaction transaction;
     private final Attempt attempt;
-    private final int partitionCount;
+    private final SlotTable slots;
     private final boolean validatesSearches;
     private final EventLoop loop;
     private final Supplier<CompletableFuture<Void>> thinkTime;
@@ -49,7 +50,7 @@ public final class RecordedTransaction {
         this.loop = loop;
         this.transaction = transaction;
         this.attempt = attempt;
-        this.partitionCount = map.getPartitionCount();
+        this.slots = map.slots();
         this.validatesSearches = map.featureVersion().includes(FeatureVersion.SEARCH_VALIDATION);
         this.thinkTime = thinkTime;
     }
@@ -349,7 +350,7 @@ public final class RecordedTransaction {
 
     private void addWrite(ElementId vertex, String name, Object arguments, Consumer<GraphModel> effect) {
         if (!attempt.hasReceipt()) {
-            transaction.addVertex(attempt.createReceipt(vertex, partitionCount), false);
+            transaction.addVertex(attempt.createReceipt(vertex, slots), false);
         }
         attempt.addStep(new Step(() -> name + " " + arguments, effect));
     }
