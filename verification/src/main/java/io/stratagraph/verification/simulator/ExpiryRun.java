@@ -5,6 +5,7 @@ import io.stratagraph.simulation.Simulation;
 import io.stratagraph.verification.simulator.cluster.ClusterNode;
 import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
 import io.stratagraph.verification.simulator.cluster.SimulatedLayout;
+import io.stratagraph.verification.simulator.cluster.SlotTables;
 import io.stratagraph.verification.simulator.fault.FaultInjector;
 import io.stratagraph.verification.simulator.workload.Clients;
 import io.stratagraph.verification.simulator.workload.ExpiryChecker;
@@ -38,7 +39,9 @@ public final class ExpiryRun {
         simulation = new Simulation(seed);
         random = simulation.getRandom();
         log = SeedRun.startTrace(simulation, trace);
-        cluster = new SimulatedCluster(simulation, SimulatedLayout.draw(random));
+        SimulatedLayout layout = SimulatedLayout.draw(random);
+        cluster = new SimulatedCluster(
+                simulation, layout, SlotTables.drawTable(layout.shape().partitionCount(), random));
         workload = new ExpiryWorkload(cluster);
     }
 

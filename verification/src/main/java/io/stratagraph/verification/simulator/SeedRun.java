@@ -7,6 +7,7 @@ import io.stratagraph.verification.simulator.cluster.ClusterNode;
 import io.stratagraph.verification.simulator.cluster.FrontProcess;
 import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
 import io.stratagraph.verification.simulator.cluster.SimulatedLayout;
+import io.stratagraph.verification.simulator.cluster.SlotTables;
 import io.stratagraph.verification.simulator.fault.FaultInjector;
 import io.stratagraph.verification.simulator.fault.PartialFailure;
 import io.stratagraph.verification.simulator.fault.PermanentOutage;
@@ -73,6 +74,7 @@ public final class SeedRun {
     private final IndexChecker indexChecker;
 
     private final boolean losesMajority;
+    private final boolean isUpgraded;
     private Baseline baseline = Baseline.EMPTY;
 
     /**
@@ -85,7 +87,12 @@ public final class SeedRun {
         random = simulation.getRandom();
         log = startTrace(simulation, trace);
         simulation.getNetwork().addInterceptor(commits);
-        cluster = new SimulatedCluster(simulation, SimulatedLayout.draw(random));
+        SimulatedLayout layout = SimulatedLayout.draw(random);
+        isUpgraded = !losesMajority && random.nextInt(UPGRADE_SEED_INTERVAL) == 0;
+        cluster = isUpgraded
+                ? new SimulatedCluster(simulation, layout)
+                : new SimulatedCluster(
+                        simulation, layout, SlotTables.drawTable(layout.shape().partitionCount(), random));
         history = new History(simulation::getNanos);
         clients = new Clients(cluster, history);
         workload = new WorkloadMix(new Accounts(random, random.nextInt(3, 16)));
@@ -109,9 +116,8 @@ public final class SeedRun {
 
     /** Throws an {@link AssertionError} if a promise is broken. */
     public Result run() {
-        log.accept("phase: start of " + cluster.getLayout());
-        RollingUpgrade upgrade =
-                !losesMajority && random.nextInt(UPGRADE_SEED_INTERVAL) == 0 ? new RollingUpgrade(cluster) : null;
+        log.accept("phase: start of " + cluster.getLayout() + " with " + cluster.getInitialSlots());
+        RollingUpgrade upgrade = isUpgraded ? new RollingUpgrade(cluster) : null;
         cluster.waitUntilReady(RECOVERY_TIMEOUT);
         schemaOperator.installSchema();
         waitForSchema();
