@@ -88,6 +88,11 @@ public final class GraphTransaction {
         }
     }
 
+    /** Returns whether the client can see results before the commit, so that the properties of a returned vertex count as read. */
+    public boolean validatesResults() {
+        return mode == Mode.INTERACTIVE;
+    }
+
     /** Sets the isolation of the reads that follow. Ignored when read-only. */
     public void setIsolation(Isolation isolation) {
         if (state != null) {

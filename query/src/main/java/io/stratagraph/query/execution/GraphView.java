@@ -71,6 +71,10 @@ final class GraphView {
         }
     }
 
+    boolean validatesResults() {
+        return transaction.validatesResults();
+    }
+
     RecordCache getRecordCache() {
         return recordCache;
     }

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Converts the values of final rows into the objects of a response, in two passes over the same structure: the first
  * collects the vertices to read in one batch, and the second consumes their records in the same order.
  *
- * <p>These reads add no read condition. Returning a vertex therefore keeps a write to it blind.
+ * <p>Outside {@code g.tx()}, these reads add no read condition, so returning a vertex keeps a write to it blind.
  */
 final class ResultConverter {
     private final GraphView graph;
@@ -50,7 +50,10 @@ final class ResultConverter {
         if (converter.vertices.isEmpty() && converter.endpoints.isEmpty()) {
             return CompletableFuture.completedFuture(results);
         }
-        return graph.loadVertices(converter.vertices, withProperties ? null : List.of(), false)
+        return graph.loadVertices(
+                        converter.vertices,
+                        withProperties ? null : List.of(),
+                        withProperties && graph.validatesResults())
                 .thenCombine(graph.loadVertices(converter.endpoints, List.of(), false), (records, labels) -> {
                     converter.vertexRecords = records.iterator();
                     converter.endpointRecords = labels.iterator();

@@ -156,24 +156,6 @@ class QuerySemanticsTest {
         assertThat(runScript(client, "g.V('a4').values('phone')")).isEqualTo("[333]");
     }
 
-    @Test
-    void doesNotValidateThePropertiesOfAReturnedVertex() {
-        for (String source : SOURCES) {
-            runScript(client, CREATE_GRAPH);
-            Client session = driver.connect(UUID.randomUUID().toString());
-            try {
-                runScript(session, "g.tx().begin()");
-                assertThat(runScript(session, source + ".V('a4').property('reason','velocity')"))
-                        .isEqualTo("[v[a4]]");
-                runScript(client, "g.V('a4').property('region','uk')");
-                runScript(session, "g.tx().commit()");
-            } finally {
-                session.close();
-            }
-            assertThat(runScript(client, "g.V('a4').values().order()")).isEqualTo("[uk, velocity]");
-        }
-    }
-
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             'none'                         | could not be resolved from mergeE

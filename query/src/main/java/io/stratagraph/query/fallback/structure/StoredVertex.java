@@ -147,9 +147,11 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
         return record;
     }
 
-    /** Returns this vertex as a result, with its properties. Returning them is not a read, so it registers no read condition. */
+    /** Returns this vertex as a result, with its properties. Only {@code g.tx()} registers that as a read. */
     public Vertex detachWithProperties() {
-        if (!loaded) {
+        if (graph.getBridge().validatesResults()) {
+            readAllValues();
+        } else if (!loaded) {
             graph.getElements().loadWithCohort(this);
         }
         return DetachedElements.toVertex(

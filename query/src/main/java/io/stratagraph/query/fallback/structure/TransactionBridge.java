@@ -77,6 +77,10 @@ public final class TransactionBridge {
         return transaction.isReadOnly();
     }
 
+    boolean validatesResults() {
+        return transaction.validatesResults();
+    }
+
     /** Returns the number of batches so far that had to wait for another node. */
     public int getReadCount() {
         return readCount;
