@@ -28,3 +28,5 @@ An HTTP client that abandons a request closes its connection, which ends the tra
 
 **Test.** `TransactionSessionTest.commitsNoScriptThatARollbackMayHaveOvertaken`, `keepsADelayedScriptOutOfTheNextTransactionAndAdmitsTheRetry` and
 `admitsNoScriptThatWasSentBeforeTheRefusalOfAnEarlierOne`.
+
+**Replaced** by the [session binding](../../decisions/session-binding.md), which also closes the open case.

@@ -16,3 +16,5 @@ retry then failed as `RETRYABLE:` and stored nothing, 3 of 3 times.
 retry's own request uses up its one refusal. A new `g.Tx()` for each attempt is safe. `KnownDriverIssuesTest.commitsNoBytecodeOfDotNetThatTheNetworkDelayedPastItsRollback` is expected to fail.
 
 **Test.** `TransactionSessionTest.commitsNoBytecodeThatWasStillArrivingAtTheRollback`.
+
+**Replaced** by the [session binding](../../decisions/session-binding.md), which also closes the open case.

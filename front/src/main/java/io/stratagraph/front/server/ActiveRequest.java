@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * because {@link #startCommit} precedes every commit and throws after a cancellation.
  */
 final class ActiveRequest {
-    private static final CompletableFuture<Void> OPEN_BARRIER = CompletableFuture.completedFuture(null);
+    private static final CompletableFuture<Boolean> OPEN_BARRIER = CompletableFuture.completedFuture(false);
 
     private final RequestContext context;
     private final MemoryPool pool;
@@ -43,8 +43,8 @@ final class ActiveRequest {
 
     StatusEndpoints.@Nullable RunningQuery runningQuery;
 
-    /** Completes when an error may be sent. In a session, no front server can then commit the request's transaction. */
-    CompletableFuture<Void> errorBarrier = OPEN_BARRIER;
+    /** Completes when an error may be sent, with whether another request may have committed the transaction of this one. */
+    CompletableFuture<Boolean> errorBarrier = OPEN_BARRIER;
 
     ActiveRequest(MemoryPool pool, long startNanos, long timeoutMillis) {
         this.context = new RequestContext(

@@ -107,6 +107,15 @@ record ClientError(
                 + (detail.length() > MAX_MESSAGE_LENGTH ? detail.substring(0, MAX_MESSAGE_LENGTH) + "..." : detail);
     }
 
+    /** Returns the error for a session whose transaction may have been committed, so that the client must not repeat it. */
+    ClientError toUnknownOutcome() {
+        return code == ErrorCode.RETRYABLE
+                ? of(StratagraphException.unknownOutcome(
+                        "this request applied nothing, but an earlier commit of its session may have succeeded: "
+                                + message.substring(formatMessage(code, "").length())))
+                : this;
+    }
+
     WireResponse toResponse(@Nullable UUID requestId) {
         return new WireResponse(requestId, status, message, attributes, null, false, DriverProfile.UNKNOWN);
     }

@@ -45,19 +45,4 @@ final class ForwardingResponder extends Responder {
     void markTransactionOpen() {
         target.markTransactionOpen();
     }
-
-    @Override
-    void trackRefusal(SessionKey session) {
-        target.trackRefusal(session);
-    }
-
-    @Override
-    boolean precedesRefusal(SessionKey session) {
-        return target.precedesRefusal(session);
-    }
-
-    @Override
-    boolean hasArrivedBefore(long nanos) {
-        return target.hasArrivedBefore(nanos);
-    }
 }

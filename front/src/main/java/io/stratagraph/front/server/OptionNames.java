@@ -24,7 +24,6 @@ final class OptionNames {
     static final String QUERY_ID = "queryId";
 
     private static final int MAX_COMPARED_LENGTH = 100;
-    private static final int MAX_MISSPELLING_DISTANCE = 4;
 
     private static final List<String> OPTIONS = List.of(
             Tokens.ARGS_BATCH_SIZE,
@@ -63,37 +62,31 @@ final class OptionNames {
 
     private OptionNames() {}
 
-    /** Checks the names that {@code g.with()} set. With {@code allowsCustom}, refuses only those that resemble an option. */
-    static void checkOptions(Set<String> names, boolean allowsCustom) {
-        checkNames("option", names, OPTIONS, allowsCustom);
+    /** Checks the names that {@code g.with()} set. */
+    static void checkOptions(Set<String> names) {
+        checkNames("option", names, OPTIONS);
     }
 
     /** Checks the arguments of a WebSocket message or the members of an HTTP body. */
     static void checkArguments(Set<?> names) {
-        checkNames("request argument", names, ARGUMENTS, false);
+        checkNames("request argument", names, ARGUMENTS);
     }
 
-    private static void checkNames(String kind, Set<?> names, List<String> knownNames, boolean allowsCustom) {
+    private static void checkNames(String kind, Set<?> names, List<String> knownNames) {
         for (Object name : names) {
             if (!knownNames.contains(String.valueOf(name))) {
-                checkUnknownName(
-                        kind,
-                        StringUtils.abbreviate(String.valueOf(name), MAX_COMPARED_LENGTH),
-                        knownNames,
-                        allowsCustom);
+                checkUnknownName(kind, StringUtils.abbreviate(String.valueOf(name), MAX_COMPARED_LENGTH), knownNames);
             }
         }
     }
 
-    private static void checkUnknownName(String kind, String name, List<String> knownNames, boolean allowsCustom) {
+    private static void checkUnknownName(String kind, String name, List<String> knownNames) {
         String letters = StringUtils.replaceChars(name, "#.:~-_", "").toLowerCase(Locale.ROOT);
 
         String nearest = knownNames.stream()
                 .min(Comparator.comparingInt(known -> measureDistance(letters, known)))
                 .orElseThrow();
-        boolean isForeign = VENDOR_HINT.matcher(name).matches()
-                ? !letters.equalsIgnoreCase(nearest)
-                : allowsCustom && measureDistance(letters, nearest) > MAX_MISSPELLING_DISTANCE;
+        boolean isForeign = VENDOR_HINT.matcher(name).matches() && !letters.equalsIgnoreCase(nearest);
         if (!isForeign || OWN_NAME.matcher(name).find()) {
             throw StratagraphException.invalidRequest(
                     "unknown %s '%s'; the nearest is '%s'".formatted(kind, name, nearest));

@@ -11,12 +11,16 @@ import io.stratagraph.query.plan.compiler.Compilation;
 import io.stratagraph.query.plan.compiler.QueryCompiler;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import org.apache.tinkerpop.gremlin.process.traversal.GraphOp;
 import org.apache.tinkerpop.gremlin.util.Tokens;
 import org.jspecify.annotations.Nullable;
 
 /** Parses and compiles one request, each stage at its first use. One thread at a time may use it. */
 final class RequestCompiler {
+    private static final Pattern COMMIT_CALL = Pattern.compile("commit\\s*+\\(");
+
     private final WireRequest message;
     private final long defaultTimeoutMillis;
     private @Nullable Query query;
@@ -89,14 +93,17 @@ final class RequestCompiler {
         };
     }
 
+    /** Returns false if the request is certainly no commit. Runs no stage. */
+    boolean mayCommit() {
+        return message.arguments().get(Tokens.ARGS_GREMLIN) instanceof String script
+                ? COMMIT_CALL.matcher(script).find()
+                : message.isOperation(GraphOp.TX_COMMIT);
+    }
+
     RequestOptions getOptions() {
         if (options == null) {
             throwIfFailed();
-            options = RequestOptions.parse(
-                    message.arguments(),
-                    getQuery().getOptions(),
-                    getQuery().allowsCustomOptions(),
-                    defaultTimeoutMillis);
+            options = RequestOptions.parse(message.arguments(), getQuery().getOptions(), defaultTimeoutMillis);
         }
         return options;
     }

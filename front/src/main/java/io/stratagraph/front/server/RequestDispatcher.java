@@ -120,7 +120,7 @@ public final class RequestDispatcher {
         }
         owner.loop.execute(() -> {
             if (isRefusing && !owner.sessions.hasTransaction(key)) {
-                owner.refuseInSession(key, compiler, STOPPING, listener);
+                owner.refuseInSession(connection, key, compiler, STOPPING, listener);
             } else {
                 owner.runRequest(connection, login, compiler, key, new ForwardingResponder(responder, loop), listener);
             }
@@ -128,8 +128,16 @@ public final class RequestDispatcher {
     }
 
     private void refuseInSession(
-            SessionKey key, RequestCompiler compiler, ClientError error, Consumer<@Nullable ClientError> listener) {
-        sessions.recordRefusal(key, error.code(), compiler.opensTransaction()).thenRun(() -> listener.accept(error));
+            ClientConnection connection,
+            SessionKey key,
+            RequestCompiler compiler,
+            ClientError error,
+            Consumer<@Nullable ClientError> listener) {
+        sessions.recordRefusal(
+                        key,
+                        new RefusedRequest(
+                                error.code(), connection.getId(), compiler.opensTransaction(), compiler.mayCommit()))
+                .thenAccept(isInDoubt -> listener.accept(isInDoubt ? error.toUnknownOutcome() : error));
     }
 
     /** Ends the transaction of a {@code message} that was not decoded, if it names a session, and then passes {@code error} to {@code sender}. */
@@ -142,14 +150,14 @@ public final class RequestDispatcher {
             Consumer<ClientError> sender) {
         boolean isBytecode =
                 format != null && format.decodeHeader(message).operation().equals(Tokens.OPS_BYTECODE);
-        List<CompletableFuture<Void>> updates = new ArrayList<>();
+        List<CompletableFuture<?>> updates = new ArrayList<>();
         Set<String> sessionIds = SessionIdSearch.findSessionIds(message);
         boolean opensTransaction = !sessionIds.isEmpty() && SessionIdSearch.mayOpenTransaction(message, isBytecode);
+        RefusedRequest refused = new RefusedRequest(error.code(), connection.getId(), opensTransaction, false);
         for (String sessionId : sessionIds) {
             SessionKey key = new SessionKey(login.userName(), sessionId);
             RequestDispatcher owner = connection.getSessionLane(key).dispatcher();
-            updates.add(Futures.callAcrossLoops(
-                    loop, owner.loop, () -> owner.sessions.recordRefusal(key, error.code(), opensTransaction)));
+            updates.add(Futures.callAcrossLoops(loop, owner.loop, () -> owner.sessions.recordRefusal(key, refused)));
         }
         Cancellable use = connection.keepOpen();
         CompletableFuture.allOf(updates.toArray(CompletableFuture<?>[]::new)).thenRun(() -> {
@@ -263,7 +271,7 @@ public final class RequestDispatcher {
                     if (session == null) {
                         listener.accept(error);
                     } else {
-                        refuseInSession(session, compiler, error, listener);
+                        refuseInSession(connection, session, compiler, error, listener);
                     }
                 });
         if (request == null) {
@@ -284,7 +292,8 @@ public final class RequestDispatcher {
                 connection.changeRequestCount(-1);
             }
             ClientError error = failure == null ? null : ClientError.of(failure);
-            state.errorBarrier.thenRun(() -> listener.accept(error));
+            state.errorBarrier.thenAccept(
+                    isInDoubt -> listener.accept(error != null && isInDoubt ? error.toUnknownOutcome() : error));
             long endNanos = loop.getNanos();
             rpc.recordClientRequest(endNanos - state.getStartNanos());
             heavyQueries.recordRequest(request.context(), endNanos);

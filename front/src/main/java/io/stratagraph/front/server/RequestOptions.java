@@ -26,12 +26,8 @@ record RequestOptions(
     private static final int DEFAULT_BATCH_SIZE = 64;
 
     /** Reads each setting from {@code queryOptions}, which {@code g.with()} set, or else from {@code arguments}. */
-    static RequestOptions parse(
-            Map<?, ?> arguments,
-            Map<String, Object> queryOptions,
-            boolean allowsCustomOptions,
-            long defaultTimeoutMillis) {
-        OptionNames.checkOptions(queryOptions.keySet(), allowsCustomOptions);
+    static RequestOptions parse(Map<?, ?> arguments, Map<String, Object> queryOptions, long defaultTimeoutMillis) {
+        OptionNames.checkOptions(queryOptions.keySet());
         OptionNames.checkArguments(arguments.keySet());
         Settings settings = new Settings(arguments, queryOptions);
         long timeoutMillis = settings.getCount(

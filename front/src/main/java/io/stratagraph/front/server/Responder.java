@@ -70,19 +70,6 @@ abstract class Responder {
         leavesTransactionOpen = true;
     }
 
-    /** Precedes a refusal of the {@link RollbackFence}, if the protocol can tell when the client has read it. Thread-safe. */
-    void trackRefusal(SessionKey session) {}
-
-    /** Returns whether the client sent this request before it had read a tracked refusal in {@code session}. Thread-safe. */
-    boolean precedesRefusal(SessionKey session) {
-        return false;
-    }
-
-    /** Returns whether the request's first byte is known to have been read before {@code nanos}. Thread-safe. */
-    boolean hasArrivedBefore(long nanos) {
-        return false;
-    }
-
     final boolean leavesTransactionOpen() {
         return leavesTransactionOpen;
     }

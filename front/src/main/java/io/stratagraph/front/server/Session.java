@@ -23,8 +23,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,13 +33,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Bytecode opens a transaction implicitly, unless it has {@code manageTransaction}; a script opens one with
  * {@code g.tx().begin()}. Any other request outside a transaction commits by itself.
- * A request that fails or is refused ends the transaction, and every later one fails until a rollback or a
- * begin, so its partial writes cannot be committed.
+ * A request that fails or is refused ends the transaction, and every later one fails until a rollback, so its partial
+ * writes cannot be committed.
  *
  * <p>Drivers reconnect silently and pool connections, so other front servers can get requests of the same session. The
  * {@link SessionClaim} keeps that from splitting a transaction: it is stored before the transaction begins, checked
  * before each request, and removed by the commit or a rollback. A request that finds a token that is not this session's
  * marks the claim as aborted and fails.
+ *
+ * <p>Only one connection orders requests, so one that arrives on another may belong to an earlier transaction. A commit or
+ * a rollback therefore binds the session to its connection. On any other, every request but a rollback fails.
  */
 final class Session {
     private static final long IDLE_TIMEOUT_MINUTES = 10;
@@ -53,15 +56,13 @@ final class Session {
     /** A failure that the claim does not show yet. If {@code needsClaim}, the request may have been the first of its transaction. */
     private record PendingAbort(boolean needsClaim, long expiryNanos) {}
 
-    private final SessionKey key;
-    private final RecentRollbacks recentRollbacks;
     private final TransactionManager transactions;
     private final EventLoop loop;
     private final QueryExecutor executor;
     private final MemoryPool memory;
     private final SessionClaim claim;
-    private final AutocommitMarker autocommitMarker;
-    private final RollbackFence rollbackFence;
+    private final LongSupplier wallClockMillis;
+    private final CommitTracker commits = new CommitTracker();
     private final Consumer<Session> idleListener;
 
     /** Has each connection that carried a request in progress or of the open transaction. */
@@ -86,17 +87,11 @@ final class Session {
     /** The login of the request that began {@link #transaction}. */
     private Login owner = Login.UNRESTRICTED;
 
-    /** The id of the connection that began {@link #transaction}. */
-    private int firstConnectionId;
-
-    /** Whether a script has run {@code g.tx().begin()} for the current or the last transaction. */
-    private boolean isBegunByScript;
-
     /** Whether the client must know that it has to commit {@link #transaction}, because it has begun it or written in it. */
     private boolean awaitsCommit;
 
     /** The last task of {@link #recordRefusal}, which consecutive refusals share. */
-    private CompletableFuture<Void> lastRefusal = CompletableFuture.completedFuture(null);
+    private CompletableFuture<SessionClaim.@Nullable State> lastRefusal = CompletableFuture.completedFuture(null);
 
     private boolean lastRefusalOpensTransaction;
 
@@ -106,13 +101,9 @@ final class Session {
             TransactionManager transactions,
             QueryExecutor executor,
             MemoryPool memory,
-            RecentRollbacks recentRollbacks,
             LongSupplier wallClockMillis,
             Consumer<Session> idleListener) {
-        this.autocommitMarker = new AutocommitMarker(key, transactions, wallClockMillis);
-        this.rollbackFence = new RollbackFence(key, transactions);
-        this.key = key;
-        this.recentRollbacks = recentRollbacks;
+        this.wallClockMillis = wallClockMillis;
         this.memory = memory;
         this.transactions = transactions;
         this.loop = transactions.getLoop();
@@ -135,7 +126,7 @@ final class Session {
         return pendingAbort != null && loop.getNanos() - pendingAbort.expiryNanos() < 0;
     }
 
-    CompletableFuture<Void> retryPendingAbort() {
+    CompletableFuture<?> retryPendingAbort() {
         return enqueueTask(this::storePendingAbort);
     }
 
@@ -150,12 +141,19 @@ final class Session {
                             loop, submitted.login().userName(), () -> handleConnectionClose(connection)));
         }
         pendingRequests.add(request.context());
-        CompletableFuture<Void> errorBarrier = new CompletableFuture<>();
+        boolean isCommit = request.query().getTransactionEnd() == TransactionControl.COMMIT;
+        CommitTracker.Verdict verdict = commits.createVerdict(isCommit, connection.getId());
+        if (isCommit) {
+            commits.addCommit(request.state().getOutcome());
+        }
+        CompletableFuture<Boolean> errorBarrier = new CompletableFuture<>();
+        Consumer<SessionClaim.@Nullable State> errorRelease =
+                stored -> errorBarrier.complete(verdict.isInDoubt(stored));
         request.state().errorBarrier = errorBarrier;
         request.state().getOutcome().whenComplete((_, error) -> {
             pendingRequests.remove(request.context());
             if (error != null && !errorBarrier.isDone()) {
-                loop.schedule(ABORT_TIMEOUT_NANOS, () -> errorBarrier.complete(null));
+                loop.schedule(ABORT_TIMEOUT_NANOS, () -> errorRelease.accept(null));
             }
         });
         return enqueueTask(() -> {
@@ -163,25 +161,32 @@ final class Session {
                     if (isNewConnection
                             && transaction != null
                             && request.query().beginsTransaction()) {
-                        throw failTransaction(ErrorCode.RETRYABLE, "another connection began it again");
+                        failTransaction(ErrorCode.RETRYABLE, "another connection began it again");
                     }
-                    return runRequest(submitted);
+                    return runRequest(submitted, errorRelease);
                 })
-                .whenComplete((_, _) -> errorBarrier.complete(null));
+                .whenComplete((_, _) -> errorRelease.accept(null));
     }
 
-    /** Ends the transaction of a request that was not submitted: on every front server if {@code updatesClaim}, or else at first only on this one. */
+    /**
+     * Ends the transaction of a request that was not submitted: on every front server if {@code updatesClaim}, or else at
+     * first only on this one. Yields whether the transaction may have been committed.
+     */
     @SuppressWarnings("ReferenceEquality")
-    CompletableFuture<Void> recordRefusal(ErrorCode code, boolean opensTransaction, boolean updatesClaim) {
+    CompletableFuture<Boolean> recordRefusal(RefusedRequest refused, boolean updatesClaim) {
+        boolean opensTransaction = refused.opensTransaction();
         if (lastTask != lastRefusal || lastRefusal.isDone() || (opensTransaction && !lastRefusalOpensTransaction)) {
             lastRefusalOpensTransaction = opensTransaction;
             lastRefusal = enqueueTask(() -> {
-                recordFailure(code, opensTransaction);
+                recordFailure(refused.code(), opensTransaction);
                 addPendingAbort(opensTransaction);
                 return updatesClaim ? storePendingAbort() : CompletableFuture.completedFuture(null);
             });
         }
-        return lastRefusal;
+        CommitTracker.Verdict verdict = commits.createVerdict(refused.mayCommit(), refused.connectionId());
+        return updatesClaim
+                ? lastRefusal.thenApply(verdict::isInDoubt)
+                : CompletableFuture.completedFuture(verdict.isInDoubt(null));
     }
 
     /** Ends the open transaction, if there is one after the requests in progress. */
@@ -189,8 +194,6 @@ final class Session {
         return enqueueTask(() -> {
             if (transaction != null) {
                 failTransaction(ErrorCode.RETRYABLE, reason);
-                // No response has reported this, so a begin() that means to join the transaction must not replace it.
-                token = SessionClaim.NONE;
             }
             return CompletableFuture.completedFuture(null);
         });
@@ -198,13 +201,17 @@ final class Session {
 
     /** Aborts the session's transaction on any front server. The first call fails if there was one. */
     CompletableFuture<Void> closeInCluster(long deadlineNanos) {
-        LongUnaryOperator update = stored -> stored == SessionClaim.NONE ? stored : SessionClaim.CLOSED;
+        UnaryOperator<SessionClaim.State> update =
+                stored -> stored.token() == SessionClaim.NONE ? stored : stored.withToken(SessionClaim.CLOSED);
         return enqueueTask(() -> claim.getAndUpdate(deadlineNanos, update).handle((stored, error) -> {
             if (error != null) {
                 throw StratagraphException.unknownOutcome(describeClaimError(error));
             }
-            if (stored != SessionClaim.NONE && stored != SessionClaim.CLOSED) {
-                throw StratagraphException.retryable("the session's transaction was not committed");
+            if (stored.token() != SessionClaim.NONE && stored.token() != SessionClaim.CLOSED) {
+                throw stored.hasCommitted()
+                        ? StratagraphException.unknownOutcome(
+                                "a request of the session failed after one of its commits")
+                        : StratagraphException.retryable("the session's transaction was not committed");
             }
             return null;
         }));
@@ -214,11 +221,11 @@ final class Session {
         return "cannot update the session's state: " + Futures.unwrap(error).getMessage();
     }
 
-    private CompletableFuture<Void> enqueueTask(Supplier<CompletableFuture<Void>> task) {
+    private <T extends @Nullable Object> CompletableFuture<T> enqueueTask(Supplier<CompletableFuture<T>> task) {
         pendingTaskCount++;
         idleState.cancel();
         // The hop through the loop keeps a long queue of tasks from recursing.
-        CompletableFuture<Void> result = lastTask.handle((_, _) -> task)
+        CompletableFuture<T> result = lastTask.handle((_, _) -> task)
                 .thenCompose(next -> Futures.callOnLoop(loop, next))
                 .whenComplete((_, _) -> finishTask());
         lastTask = result;
@@ -262,7 +269,9 @@ final class Session {
         }
     }
 
-    private CompletableFuture<Void> runRequest(SessionRequest submitted) {
+    /** Passes the stored state to {@code errorRelease} once no other front server can commit a transaction of this request. */
+    private CompletableFuture<Void> runRequest(
+            SessionRequest submitted, Consumer<SessionClaim.@Nullable State> errorRelease) {
         QueryRequest request = submitted.request();
         Query query = request.query();
         boolean onlyEnds = !query.hasStatements()
@@ -277,11 +286,12 @@ final class Session {
         boolean usesTransaction = transaction != null || submitted.opensTransaction();
         boolean needsClaim = submitted.opensTransaction() || (failure != null && query.hasStatements());
         return Futures.callSafely(() -> checkRequest(submitted))
-                .exceptionallyCompose(
-                        error -> abortClaim(needsClaim).thenCompose(_ -> CompletableFuture.failedFuture(error)))
-                .thenCompose(_ -> {
-                    // No other front server can commit a transaction of this request.
-                    request.state().errorBarrier.complete(null);
+                .exceptionallyCompose(error -> abortClaim(needsClaim).thenCompose(stored -> {
+                    errorRelease.accept(stored);
+                    return CompletableFuture.failedFuture(error);
+                }))
+                .thenCompose(stored -> {
+                    errorRelease.accept(stored);
                     return runStatements(submitted);
                 })
                 .whenComplete((_, error) -> {
@@ -297,17 +307,14 @@ final class Session {
                 });
     }
 
-    private CompletableFuture<Void> checkRequest(SessionRequest submitted) {
+    private CompletableFuture<SessionClaim.State> checkRequest(SessionRequest submitted) {
         QueryRequest request = submitted.request();
         request.context().throwIfCancelled();
-        if (failure != null && !request.query().beginsTransaction()) {
+        if (failure != null) {
             throw failure;
         }
         if (transaction != null && !owner.isValid()) {
             throw new AccessRevokedException();
-        }
-        if (request.query().isMutating() && recentRollbacks.isOvertaken(key, submitted)) {
-            throw StratagraphException.retryable("a rollback on another connection has overtaken the write");
         }
         return checkClaim(submitted);
     }
@@ -315,11 +322,14 @@ final class Session {
     private void recordFailure(ErrorCode code, boolean usesTransaction) {
         if (failure == null && (usesTransaction || transaction != null)) {
             failTransaction(code, "an earlier request failed");
+            if (code == ErrorCode.UNKNOWN_OUTCOME) {
+                commits.recordUnknownOutcome();
+            }
         }
     }
 
     /** Keeps other front servers from committing a transaction that lacks a request. */
-    private CompletableFuture<Void> abortClaim(boolean needsClaim) {
+    private CompletableFuture<SessionClaim.@Nullable State> abortClaim(boolean needsClaim) {
         addPendingAbort(needsClaim);
         return storePendingAbort();
     }
@@ -329,86 +339,71 @@ final class Session {
                 needsClaim || (pendingAbort != null && pendingAbort.needsClaim()), loop.getNanos() + ABORT_RETRY_NANOS);
     }
 
-    /** The update has its own deadline, since that of the failed request may have passed. */
-    private CompletableFuture<Void> storePendingAbort() {
+    /** The update has its own deadline, since that of the failed request may have passed. Yields null if it fails. */
+    private CompletableFuture<SessionClaim.@Nullable State> storePendingAbort() {
         PendingAbort abort = pendingAbort;
         if (abort == null) {
             return CompletableFuture.completedFuture(null);
         }
         return updateClaim(
                         loop.getNanos() + ABORT_TIMEOUT_NANOS,
-                        stored -> abort.needsClaim() || stored != SessionClaim.NONE ? SessionClaim.ABORTED : stored)
-                .handle((_, _) -> null);
+                        stored -> abort.needsClaim()
+                                ? stored.withToken(SessionClaim.ABORTED)
+                                : abortStoredTransaction(stored))
+                .handle((stored, _) -> stored);
+    }
+
+    private static SessionClaim.State abortStoredTransaction(SessionClaim.State stored) {
+        return stored.token() == SessionClaim.NONE ? stored : stored.withToken(SessionClaim.ABORTED);
     }
 
     /** {@code update} must leave no token of another front server, which settles a pending abort. */
-    private CompletableFuture<Long> updateClaim(long deadlineNanos, LongUnaryOperator update) {
+    private CompletableFuture<SessionClaim.State> updateClaim(
+            long deadlineNanos, UnaryOperator<SessionClaim.State> update) {
         return claim.getAndUpdate(deadlineNanos, update).thenApply(stored -> {
             pendingAbort = null;
             return stored;
         });
     }
 
-    /** Verifies that {@code request} belongs to no transaction elsewhere, and stores a token if it opens one. */
-    private CompletableFuture<Void> checkClaim(SessionRequest submitted) {
-        QueryRequest request = submitted.request();
-        Query query = request.query();
-        long newToken = submitted.opensTransaction() ? loop.getRandom().nextLong(1, Long.MAX_VALUE) : SessionClaim.NONE;
-        LongUnaryOperator update = stored -> {
-            if (isOpenTransaction(stored)) {
-                return stored;
-            }
-            return isReplaceable(stored, query) ? newToken : SessionClaim.ABORTED;
-        };
-        return convertClaimError(updateClaim(request.deadlineNanos(), update)).thenCompose(stored -> {
-            if (isOpenTransaction(stored)) {
-                return checkFence(submitted);
-            }
-            boolean isReplaced = isReplaceable(stored, query);
-            discardTransaction();
-            failure = null;
-            token = newToken;
-            if (!isReplaced) {
-                throw StratagraphException.retryable(
-                        "the transaction has ended because its connection was lost, or its requests reached several "
-                                + "front servers, which a load balancer must prevent; roll back and run it again");
-            }
-            // A begin that replaces a transaction also rolls it back.
-            return stored == SessionClaim.NONE
-                    ? CompletableFuture.completedFuture(null)
-                    : convertClaimError(rollbackFence.recordRollback(
-                                    submitted.connection().getId(), request.deadlineNanos()))
-                            .thenAccept(_ -> {});
-        });
-    }
-
-    /** Fails if {@code submitted} would write or commit in the open transaction, but may have been sent for an earlier one. */
-    private CompletableFuture<Void> checkFence(SessionRequest submitted) {
+    /** Verifies that {@code submitted} belongs to no earlier transaction and to none elsewhere, and stores a token if it opens one. */
+    private CompletableFuture<SessionClaim.State> checkClaim(SessionRequest submitted) {
         Query query = submitted.request().query();
-        if (submitted.connection().getId() == firstConnectionId
-                || !(isBegunByScript || query.isScript())
-                || !(query.isMutating() || query.getTransactionEnd() == TransactionControl.COMMIT)) {
-            return CompletableFuture.completedFuture(null);
+        int connectionId = submitted.connection().getId();
+        long expectedToken = transaction == null ? SessionClaim.NONE : token;
+        boolean opensTransaction = transaction == null && submitted.opensTransaction();
+        if (opensTransaction) {
+            token = loop.getRandom().nextLong(1, Long.MAX_VALUE);
         }
-        return convertClaimError(rollbackFence.tryAdmitToTransaction(submitted)).thenAccept(isAdmitted -> {
-            if (!isAdmitted) {
-                throw failTransaction(
-                        ErrorCode.RETRYABLE,
-                        "a request on another connection may belong to an earlier transaction that was rolled back");
+        UnaryOperator<SessionClaim.State> update = stored -> {
+            if (stored.token() != expectedToken || !stored.admitsConnection(connectionId)) {
+                return abortStoredTransaction(stored);
             }
-        });
-    }
-
-    private boolean isOpenTransaction(long storedToken) {
-        return transaction != null && storedToken == token;
-    }
-
-    /** An open transaction never ends without an error, even if its claim is gone or was aborted, which a request of an earlier
-     * transaction may have done. A begin replaces one whose failure was reported. */
-    private boolean isReplaceable(long storedToken, Query query) {
-        return transaction == null
-                && (storedToken == SessionClaim.NONE
-                        || (query.beginsTransaction() && (storedToken < 0 || storedToken == token)));
+            if (opensTransaction) {
+                return stored.withToken(token);
+            }
+            // A commit outside a transaction can be resent into the next one too.
+            return expectedToken == SessionClaim.NONE && query.getTransactionEnd() == TransactionControl.COMMIT
+                    ? stored.endTransaction(connectionId, query.hasStatements())
+                    : stored;
+        };
+        return convertClaimError(updateClaim(submitted.request().deadlineNanos(), update))
+                .thenApply(stored -> {
+                    if (!stored.admitsConnection(connectionId)) {
+                        throw StratagraphException.retryable(
+                                "the session is bound to another connection, which sent its last commit or rollback; call rollback() on "
+                                        + "this connection or, with a connection pool, use a new session or g.tx() for each transaction");
+                    }
+                    if (stored.token() != expectedToken) {
+                        throw StratagraphException.retryable(
+                                "the transaction has ended because its connection was lost, or its requests reached several "
+                                        + "front servers, which a load balancer must prevent; roll back and run it again");
+                    }
+                    if (opensTransaction) {
+                        commits.recordBegin();
+                    }
+                    return stored;
+                });
     }
 
     /** Whatever the outcome of the update, the request has applied nothing to the graph. */
@@ -421,12 +416,13 @@ final class Session {
     private CompletableFuture<Void> rollBack(SessionRequest submitted) {
         QueryRequest request = submitted.request();
         failTransaction(ErrorCode.RETRYABLE, "its rollback did not finish");
-        return convertClaimError(fenceDelayedScripts(submitted)
-                        .thenCompose(_ -> updateClaim(request.deadlineNanos(), _ -> SessionClaim.NONE)))
+        int connectionId = submitted.connection().getId();
+        return convertClaimError(
+                        updateClaim(request.deadlineNanos(), stored -> stored.endTransaction(connectionId, false)))
                 .thenCompose(_ -> updateAutocommitMarker(request, false))
                 .thenAccept(hasCommittedAlone -> {
                     failure = null;
-                    recentRollbacks.recordRollback(key, submitted, loop.getNanos());
+                    commits.recordEnd();
                     // A server that opens a transaction for every script would undo those writes, so success would
                     // mislead.
                     if (hasCommittedAlone) {
@@ -436,58 +432,32 @@ final class Session {
                 });
     }
 
-    /** Bytecode has no fence: most drivers never commit the transaction that it opens, and one with a pool would use up the refusal itself. */
-    private CompletableFuture<?> fenceDelayedScripts(SessionRequest rollback) {
-        if (!isBegunByScript && !rollback.request().query().isScript()) {
-            return CompletableFuture.completedFuture(null);
-        }
-        long deadlineNanos = rollback.request().deadlineNanos();
-        return claim.getAndUpdate(deadlineNanos, LongUnaryOperator.identity())
-                .thenCompose(stored -> stored == SessionClaim.NONE
-                        ? CompletableFuture.completedFuture(stored)
-                        : rollbackFence.recordRollback(rollback.connection().getId(), deadlineNanos));
-    }
-
     private CompletableFuture<Boolean> updateAutocommitMarker(QueryRequest request, boolean isSet) {
-        return convertClaimError(autocommitMarker.getAndSet(isSet, request.deadlineNanos()));
+        return convertClaimError(
+                claim.getAndSetAutocommitMarker(isSet, wallClockMillis.getAsLong(), request.deadlineNanos()));
     }
 
-    private CompletableFuture<Void> runWithoutTransaction(SessionRequest submitted) {
-        QueryRequest request = submitted.request();
+    private CompletableFuture<Void> runWithoutTransaction(QueryRequest request) {
         Query query = request.query();
         boolean hasEnd = query.getTransactionEnd() != null;
-        if (!query.isMutating() || query.isExplanation()) {
-            return hasEnd
-                    ? updateAutocommitMarker(request, false).thenCompose(_ -> executor.runAlone(request))
-                    : executor.runAlone(request);
-        }
-        return convertClaimError(rollbackFence.tryAdmitWrite(submitted))
-                .thenCompose(isAdmitted -> {
-                    if (!isAdmitted) {
-                        throw StratagraphException.retryable(
-                                "the write may belong to a transaction that another connection has rolled back; if it does not, send it again");
-                    }
-                    return updateAutocommitMarker(request, !hasEnd);
-                })
-                .thenCompose(_ -> executor.runAlone(request));
+        return hasEnd || (query.isMutating() && !query.isExplanation())
+                ? updateAutocommitMarker(request, !hasEnd).thenCompose(_ -> executor.runAlone(request))
+                : executor.runAlone(request);
     }
 
     private CompletableFuture<Void> runStatements(SessionRequest submitted) {
         QueryRequest request = submitted.request();
         Query query = request.query();
         if (transaction == null && !submitted.opensTransaction()) {
-            return runWithoutTransaction(submitted);
+            return runWithoutTransaction(request);
         }
         if (request.options().idempotencyKey() != null) {
             throw StratagraphException.invalidRequest("idempotencyKey is not supported inside g.tx()");
         }
         if (transaction == null) {
             owner = submitted.login();
-            firstConnectionId = submitted.connection().getId();
-            isBegunByScript = false;
             awaitsCommit = false;
         }
-        isBegunByScript |= query.beginsTransaction();
         awaitsCommit |= query.beginsTransaction() || (submitted.opensTransaction() && query.isMutating());
         if (query.isMutating() && !awaitsCommit && query.getTransactionEnd() == null) {
             throw StratagraphException.invalidRequest(
@@ -521,7 +491,8 @@ final class Session {
             request.state().startCommit();
             transaction = null;
             // A marker that stays only makes the next rollback fail.
-            return claim.commitAndRelease(current, token)
+            return claim.commitAndRelease(current, token, submitted.connection().getId())
+                    .thenRun(commits::recordEnd)
                     .thenCompose(_ -> updateAutocommitMarker(request, false).exceptionally(_ -> false));
         }
         if (end == TransactionControl.ROLLBACK) {
@@ -530,15 +501,10 @@ final class Session {
         return CompletableFuture.completedFuture(null);
     }
 
-    /** Makes every request fail until a rollback or a begin, and returns that failure. */
-    private StratagraphException failTransaction(ErrorCode code, String reason) {
-        discardTransaction();
+    /** Makes every request fail until a rollback. */
+    private void failTransaction(ErrorCode code, String reason) {
         failure = new StratagraphException(
                 code, "the transaction has ended because " + reason + "; call rollback() before going on");
-        return failure;
-    }
-
-    private void discardTransaction() {
         if (transaction != null) {
             transactions.rollBack(transaction);
             transaction = null;

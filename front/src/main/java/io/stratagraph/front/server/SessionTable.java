@@ -1,6 +1,5 @@
 package io.stratagraph.front.server;
 
-import io.stratagraph.model.ErrorCode;
 import io.stratagraph.runtime.work.MemoryPool;
 import io.stratagraph.transaction.SessionClaim;
 import io.stratagraph.transaction.TransactionManager;
@@ -34,7 +33,6 @@ final class SessionTable {
     private final MemoryPool memory;
     private final LongSupplier wallClockMillis;
     private final Map<SessionKey, Session> sessions = new HashMap<>();
-    private final RecentRollbacks recentRollbacks = new RecentRollbacks();
 
     /** The sessions without a request in progress, least recently used first. */
     private final SequencedSet<SessionKey> idleWithTransaction = new LinkedHashSet<>();
@@ -69,21 +67,17 @@ final class SessionTable {
                         transactions,
                         executor,
                         memory,
-                        recentRollbacks,
                         wallClockMillis,
                         session -> handleIdleSession(key, session)));
     }
 
-    /** Ends the transaction of a refused request. The future completes when the refusal may be sent. */
-    CompletableFuture<Void> recordRefusal(SessionKey key, ErrorCode code, boolean opensTransaction) {
+    /** Ends the transaction of {@code refused}. The future is like {@link ActiveRequest#errorBarrier}. */
+    CompletableFuture<Boolean> recordRefusal(SessionKey key, RefusedRequest refused) {
         if (pendingRefusalCount == MAX_PENDING_REFUSALS) {
-            activateSession(key).recordRefusal(code, opensTransaction, false);
-            return CompletableFuture.completedFuture(null);
+            return activateSession(key).recordRefusal(refused, false);
         }
         pendingRefusalCount++;
-        return activateSession(key)
-                .recordRefusal(code, opensTransaction, true)
-                .whenComplete((_, _) -> pendingRefusalCount--);
+        return activateSession(key).recordRefusal(refused, true).whenComplete((_, _) -> pendingRefusalCount--);
     }
 
     private void scheduleAbortRetry() {

@@ -55,23 +55,12 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
             StratagraphException.retryable(
                     "the request was too large to keep until its connection had authenticated; send it again, or send a small request first"));
 
-    /**
-     * What was known when a message was read. A later message or pong can be handled before it is decoded.
-     *
-     * @param startNanos when its first byte was read
-     * @param pongNumber the last pong of {@code refusalBarrier} that preceded it
-     * @param requestNumber its number in {@code responseGate}, or 0 if its response is written directly
-     */
-    private record Arrival(long startNanos, long pongNumber, long requestNumber) {
-        Arrival bypassGate() {
-            return new Arrival(startNanos, pongNumber, 0);
-        }
-    }
+    /** The request number of a message whose response is written directly, and not through {@code responseGate}. */
+    private static final long UNGATED = 0;
 
     private final ClientConnection connection;
     private final SaslGate gate;
     private final DriverProfile driver;
-    private final RefusalBarrier refusalBarrier;
 
     /** Null unless the client is TinkerPop's Python driver. Other Python clients send concurrent requests. */
     private final @Nullable PythonResponseGate responseGate;
@@ -88,7 +77,6 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
                 : null;
         this.connection = connection;
         this.gate = gate;
-        this.refusalBarrier = new RefusalBarrier(connection);
     }
 
     /** Completes the handshake and replaces the HTTP handlers of {@code context}. */
@@ -126,14 +114,15 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
         }
     }
 
-    private Arrival recordArrival(boolean isRequest) {
-        long startNanos = hasIncompleteInput
-                ? incompleteSinceNanos
-                : connection.getLane().loop().getNanos();
-        return new Arrival(
-                startNanos,
-                refusalBarrier.getLastPongNumber(),
-                isRequest && responseGate != null ? responseGate.startRequest(startNanos) : 0);
+    /** Returns the number in {@code responseGate} of the request that was just read. */
+    private long startRequest() {
+        if (responseGate == null) {
+            return UNGATED;
+        }
+        return responseGate.startRequest(
+                hasIncompleteInput
+                        ? incompleteSinceNanos
+                        : connection.getLane().loop().getNanos());
     }
 
     @Override
@@ -144,7 +133,6 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
             case PingWebSocketFrame _ ->
                 connection.write(new PongWebSocketFrame(frame.content().retain()));
             case PongWebSocketFrame _ when responseGate != null -> responseGate.handlePong(frame.content());
-            case PongWebSocketFrame _ -> refusalBarrier.handlePong(frame.content());
             case CloseWebSocketFrame _ ->
                 connection.writeAndTrack(frame.retain()).thenRun(connection::close);
             default -> {}
@@ -173,7 +161,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
         if (gate.getLogin() == null || gate.getLimiter().isMessageTruncated()) {
             handleBeforeLogin(context, format, message, text);
         } else {
-            dispatchMessage(context, format, message, text, recordArrival(true));
+            dispatchMessage(context, format, message, text, startRequest());
         }
     }
 
@@ -181,26 +169,26 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     private void handleBeforeLogin(ChannelHandlerContext context, WireFormat format, ByteBuf message, boolean text) {
         RequestHeader header = format.decodeHeader(message);
         boolean isSaslResponse = header.operation().equals(Tokens.OPS_AUTHENTICATION);
-        Arrival arrival = recordArrival(!isSaslResponse);
+        long requestNumber = isSaslResponse ? UNGATED : startRequest();
         Responder responder = new FrameResponder(
-                format, Objects.requireNonNullElse(header.id(), UNKNOWN_REQUEST_ID), false, text, arrival);
+                format, Objects.requireNonNullElse(header.id(), UNKNOWN_REQUEST_ID), false, text, requestNumber);
         if (isSaslResponse) {
             gate.verifyResponse(header.saslResponse(), responder);
             return;
         }
         ByteBuf copy = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(message));
         if (gate.getLimiter().isMessageTruncated()) {
-            gate.holdRequest(responder, () -> refuseMessage(format, copy, text, arrival, TRUNCATED));
+            gate.holdRequest(responder, () -> refuseMessage(format, copy, text, requestNumber, TRUNCATED));
         } else {
-            gate.holdRequest(responder, () -> dispatchMessage(context, format, copy, text, arrival));
+            gate.holdRequest(responder, () -> dispatchMessage(context, format, copy, text, requestNumber));
         }
     }
 
     private void dispatchMessage(
-            ChannelHandlerContext context, WireFormat format, ByteBuf message, boolean text, Arrival arrival) {
+            ChannelHandlerContext context, WireFormat format, ByteBuf message, boolean text, long requestNumber) {
         UUID refusedId = connection.getLane().dispatcher().refuseBeforeDecoding(connection, format, message);
         if (refusedId != null) {
-            new FrameResponder(format, refusedId, false, text, arrival).sendError(RequestDispatcher.OVERLOADED);
+            new FrameResponder(format, refusedId, false, text, requestNumber).sendError(RequestDispatcher.OVERLOADED);
             return;
         }
         connection
@@ -208,17 +196,18 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
                 .addMessage(
                         message,
                         () -> DriverArgumentCheck.checkRequest(format.decodeRequest(message), format, driver),
-                        request -> dispatchRequest(context, format, request, text, arrival),
+                        request -> dispatchRequest(context, format, request, text, requestNumber),
                         failure -> {
                             if (failure instanceof StratagraphException) {
-                                refuseMessage(format, message, text, arrival, ClientError.of(failure));
+                                refuseMessage(format, message, text, requestNumber, ClientError.of(failure));
                             } else {
                                 exceptionCaught(context, failure);
                             }
                         });
     }
 
-    private void refuseMessage(WireFormat format, ByteBuf message, boolean text, Arrival arrival, ClientError error) {
+    private void refuseMessage(
+            WireFormat format, ByteBuf message, boolean text, long requestNumber, ClientError error) {
         UUID requestId = Objects.requireNonNullElse(format.decodeHeader(message).id(), UNKNOWN_REQUEST_ID);
         connection
                 .getLane()
@@ -229,18 +218,22 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
                         format,
                         message,
                         error,
-                        new FrameResponder(format, requestId, false, text, arrival)::sendError);
+                        new FrameResponder(format, requestId, false, text, requestNumber)::sendError);
     }
 
     private void dispatchRequest(
-            ChannelHandlerContext context, WireFormat format, RequestCompiler compiler, boolean text, Arrival arrival) {
+            ChannelHandlerContext context,
+            WireFormat format,
+            RequestCompiler compiler,
+            boolean text,
+            long requestNumber) {
         WireRequest request = compiler.getMessage();
         boolean bytecode = request.operation().equals(Tokens.OPS_BYTECODE);
         // CommitFailureGuard relies on the driver reading these responses late.
         boolean bypassesGate =
                 request.isOperation(GraphOp.TX_COMMIT) || request.operation().equals(Tokens.OPS_CLOSE);
         FrameResponder responder =
-                new FrameResponder(format, request.id(), bytecode, text, bypassesGate ? arrival.bypassGate() : arrival);
+                new FrameResponder(format, request.id(), bytecode, text, bypassesGate ? UNGATED : requestNumber);
         responder.sendsUnreadableError =
                 driver.language() == DriverProfile.Language.PYTHON && request.isOperation(GraphOp.TX_COMMIT);
         Login login = Objects.requireNonNull(gate.getLogin());
@@ -287,21 +280,16 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     private final class FrameResponder extends Responder {
         private final WireFormat format;
         private final boolean text;
-        private final Arrival arrival;
+        private final long requestNumber;
 
         /** Set for a commit of the Python driver; see {@link CommitFailureGuard}. */
         private boolean sendsUnreadableError;
 
-        FrameResponder(WireFormat format, UUID requestId, boolean asTraversers, boolean text, Arrival arrival) {
+        FrameResponder(WireFormat format, UUID requestId, boolean asTraversers, boolean text, long requestNumber) {
             super(format, driver, requestId, asTraversers);
             this.format = format;
-            this.arrival = arrival;
+            this.requestNumber = requestNumber;
             this.text = text && format instanceof GraphSonFormat;
-        }
-
-        @Override
-        boolean hasArrivedBefore(long nanos) {
-            return arrival.startNanos() - nanos < 0;
         }
 
         @Override
@@ -314,25 +302,12 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
             return connection.getBacklog().awaitCapacity();
         }
 
-        /** The Python driver sends one request at a time, and may take a ping for a message. */
-        @Override
-        void trackRefusal(SessionKey session) {
-            if (driver.language() != DriverProfile.Language.PYTHON) {
-                refusalBarrier.sendPing(session);
-            }
-        }
-
-        @Override
-        boolean precedesRefusal(SessionKey session) {
-            return refusalBarrier.precedesRefusal(session, arrival.pongNumber());
-        }
-
         @Override
         void send(ByteBuf message) {
-            if (responseGate == null || arrival.requestNumber() == 0) {
+            if (responseGate == null || requestNumber == UNGATED) {
                 connection.write(createFrame(message));
             } else {
-                responseGate.sendPartial(arrival.requestNumber(), createFrame(message));
+                responseGate.sendPartial(requestNumber, createFrame(message));
             }
         }
 
@@ -351,11 +326,11 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
 
         /** {@code status} and {@code statusText} are what remains of {@code message} without its results. */
         private void endResponse(ByteBuf message, ResponseStatusCode status, String statusText) {
-            if (responseGate == null || arrival.requestNumber() == 0) {
+            if (responseGate == null || requestNumber == UNGATED) {
                 connection.write(createFrame(message));
                 return;
             }
-            responseGate.sendFinal(arrival.requestNumber(), new PythonResponseGate.FinalMessage() {
+            responseGate.sendFinal(requestNumber, new PythonResponseGate.FinalMessage() {
                 private ByteBuf remainder = message;
 
                 @Override

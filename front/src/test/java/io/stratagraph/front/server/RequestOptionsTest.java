@@ -3,7 +3,13 @@ package io.stratagraph.front.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stratagraph.front.server.wire.WireRequest;
 import java.util.Map;
+import java.util.UUID;
+import org.apache.commons.configuration2.MapConfiguration;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import org.apache.tinkerpop.gremlin.process.traversal.strategy.TraversalStrategyProxy;
+import org.apache.tinkerpop.gremlin.process.traversal.strategy.decoration.OptionsStrategy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,12 +81,18 @@ class RequestOptionsTest {
                 .hasMessageContaining("different values of idempotencyKey");
     }
 
-    @Test
-    void refusesOnlyMisspellingsWhereCustomOptionsAreAllowed() {
-        assertThat(RequestOptions.parse(Map.of(), Map.of("tenant", 1), true, 30_000))
-                .isEqualTo(DEFAULTS);
-        assertThatThrownBy(() -> RequestOptions.parse(Map.of(), Map.of("evaluationTimout", 1), true, 30_000))
-                .hasMessageContaining("the nearest is 'evaluationTimeout'");
+    @ParameterizedTest
+    @ValueSource(strings = {"asOf", "tenant", "traceparent"})
+    void refusesAnUnknownOptionInTheBytecodeOfARead(String name) {
+        Bytecode read = new Bytecode();
+        read.addSource(
+                "withStrategies",
+                new TraversalStrategyProxy<>(OptionsStrategy.class, new MapConfiguration(Map.of(name, "x"))));
+        read.addStep("V");
+        WireRequest message = new WireRequest(UUID.randomUUID(), "bytecode", Map.of("gremlin", read), 0);
+
+        assertThatThrownBy(new RequestCompiler(message, 30_000)::getOptions)
+                .hasMessageStartingWith("INVALID_REQUEST: unknown option '%s'", name);
     }
 
     @Test
@@ -91,6 +103,6 @@ class RequestOptionsTest {
     }
 
     private static RequestOptions parseOptions(Map<String, Object> arguments, Map<String, Object> queryOptions) {
-        return RequestOptions.parse(arguments, queryOptions, false, 30_000);
+        return RequestOptions.parse(arguments, queryOptions, 30_000);
     }
 }

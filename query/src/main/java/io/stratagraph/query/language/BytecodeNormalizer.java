@@ -64,7 +64,6 @@ final class BytecodeNormalizer {
     /** The arguments of steps before {@link ElementOperands#resolveElementIds}. */
     private @Nullable IdentityHashMap<Bytecode.Instruction, List<?>> unresolvedArguments;
 
-    private boolean hasWithSource;
     private int stepCount;
     private boolean mutating;
     private boolean hasRegex;
@@ -76,10 +75,6 @@ final class BytecodeNormalizer {
 
     boolean hasRegex() {
         return hasRegex;
-    }
-
-    boolean hasWithSource() {
-        return hasWithSource;
     }
 
     Map<String, Object> getOptions() {
@@ -136,7 +131,6 @@ final class BytecodeNormalizer {
         if (operator.equals("withStrategies")) {
             addStrategies(target, arguments);
         } else if (operator.equals("with") && arguments.length > 0 && arguments.length <= 2) {
-            hasWithSource = true;
             setOption(String.valueOf(arguments[0]), arguments.length == 2 ? arguments[1] : true);
         } else if (PLAIN_SOURCES.contains(operator)) {
             StepArguments.checkNotFullTextHint(

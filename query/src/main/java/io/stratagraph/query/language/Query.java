@@ -183,10 +183,6 @@ public final class Query {
                 && statements.getFirst().terminal() == Statement.Terminal.EXPLAIN;
     }
 
-    public boolean isScript() {
-        return script != null;
-    }
-
     public boolean isMutating() {
         return normalizer.isMutating();
     }
@@ -213,14 +209,6 @@ public final class Query {
             }
         }
         return strongest;
-    }
-
-    /**
-     * Returns whether {@link #getOptions} may hold the application's own names: TinkerPop lets an {@code OptionsStrategy}
-     * carry any, and ignoring one changes no data in a read.
-     */
-    public boolean allowsCustomOptions() {
-        return !isMutating() && !normalizer.hasWithSource();
     }
 
     public boolean beginsTransaction() {

@@ -78,20 +78,6 @@ class KnownDriverIssuesTest {
         }
     }
 
-    /** The .NET driver keeps its session after a rollback, which here overtakes the whole first write. */
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void commitsNoBytecodeOfDotNetThatTheNetworkDelayedPastItsRollback() throws Exception {
-        try (WebSocketProbe first = new WebSocketProbe(cluster.getEndpoint(0), "app gremlin-dotnet.3.8.1");
-                WebSocketProbe delayed = new WebSocketProbe(cluster.getEndpoint(0), "app gremlin-dotnet.3.8.1")) {
-            first.submit("reused", GraphOp.TX_ROLLBACK.getBytecode());
-            delayed.submit("reused", g.addV("abandoned").asAdmin().getBytecode());
-            first.submit("reused", GraphOp.TX_COMMIT.getBytecode());
-        }
-
-        assertThat(g.V().hasLabel("abandoned").toList()).isEmpty();
-    }
-
     /** The driver sends a {@code Set} as an empty map. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)

@@ -41,25 +41,6 @@ class KnownQueryIssuesTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void keepsAScriptDelayedOnAThirdConnectionOutOfTheRetriedTransaction() throws Exception {
-        try (WebSocketProbe first = new WebSocketProbe(cluster.getEndpoint(0), "test");
-                WebSocketProbe second = new WebSocketProbe(cluster.getEndpoint(0), "test");
-                WebSocketProbe third = new WebSocketProbe(cluster.getEndpoint(0), "test")) {
-            for (String script : List.of("g.tx().begin()", "g.addV('debit')", "g.tx().rollback()", "g.tx().begin()")) {
-                first.submit("session", script);
-            }
-            second.submit("session", "g.addV('fee')");
-            first.submit("session", "g.tx().rollback()");
-            first.submit("session", "g.tx().begin()");
-            third.submit("session", "g.addV('credit')");
-            first.submit("session", "g.tx().commit()");
-        }
-
-        assertThat(http.query("g.V().hasLabel('credit').count()")).hasToString("[0]");
-    }
-
-    @Test
     void labelsANullAtAFilterAfterAnEarlierLabel() throws Exception {
         assertThat(http.query("g.inject(1).as('a').constant(null).limit(5).as('b')"))
                 .hasToString("[null]");

@@ -6,7 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.verification.cluster.TestCluster;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -146,5 +152,32 @@ class ReturnedElementTest {
             throws Exception {
         assertThat(commitAfter("g.V('$').property('balance',20)", source + "." + write))
                 .isEqualTo(OK);
+    }
+
+    @CartesianTest
+    void doesNotValidateThePropertiesOfAReturnedVertexOutsideATransaction(
+            @Values(strings = {EXECUTOR, FALLBACK}) String source) throws Exception {
+        String retryCount = readRetryCount();
+        List<Callable<?>> writes = IntStream.range(0, 100)
+                .<Callable<?>>mapToObj(
+                        index -> () -> http.query("%s.V('%s').property('key%d',1)".formatted(source, id, index)))
+                .toList();
+        try (ExecutorService threads = Executors.newFixedThreadPool(8)) {
+            for (Future<?> write : writes.stream().map(threads::submit).toList()) {
+                write.get();
+            }
+        }
+
+        assertThat(readRetryCount()).isEqualTo(retryCount);
+    }
+
+    private static String readRetryCount() throws Exception {
+        return HttpProbe.of(cluster.getCluster().getNode("front1").toAdminAddress())
+                .get("/metrics")
+                .body()
+                .lines()
+                .filter(line -> line.startsWith("stratagraph_front_transaction_retries_total"))
+                .reduce(String::concat)
+                .orElseThrow();
     }
 }

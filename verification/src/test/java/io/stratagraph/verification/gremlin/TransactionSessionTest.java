@@ -375,17 +375,18 @@ class TransactionSessionTest {
 
     @Test
     void failsOneHttpCloseAfterACommitThatFailedOnAnotherConnection() throws Exception {
-        assertThat(postMessage(0, createWrite(1))).isEqualTo(OK);
-        assertThat(postMessage(0, COMMIT)).isEqualTo(OK);
-        assertThat(postMessage(0, null)).isEqualTo(OK);
-        assertThat(postMessage(0, createWrite(2))).isEqualTo(OK);
-        assertThat(postMessage(1, COMMIT)).contains("RETRYABLE: ");
-        assertThat(postMessage(0, null)).matches("unreadable: .*RETRYABLE: .*");
-        assertThat(postMessage(0, null)).isEqualTo(OK);
+        String committedId = sessionId + "committed";
+        assertThat(postMessage(0, committedId, createWrite(1))).isEqualTo(OK);
+        assertThat(postMessage(0, committedId, COMMIT)).isEqualTo(OK);
+        assertThat(postMessage(0, committedId, null)).isEqualTo(OK);
+        assertThat(postMessage(0, sessionId, createWrite(2))).isEqualTo(OK);
+        assertThat(postMessage(1, sessionId, COMMIT)).contains("RETRYABLE: ");
+        assertThat(postMessage(0, sessionId, null)).matches("unreadable: .*RETRYABLE: .*");
+        assertThat(postMessage(0, sessionId, null)).isEqualTo(OK);
         assertThat(readWrittenNumbers()).containsExactly(1);
     }
 
-    private String postMessage(int frontIndex, Bytecode bytecode) throws Exception {
+    private static String postMessage(int frontIndex, String sessionId, Bytecode bytecode) throws Exception {
         String mimeType = "application/vnd.graphbinary-v1.0";
         HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + cluster.getEndpoint(frontIndex)))
                 .version(HttpClient.Version.HTTP_1_1)
@@ -448,13 +449,14 @@ class TransactionSessionTest {
         assertThat(openProbe(0, DOTNET).submit(sessionId, script)).isEqualTo(OK);
         WebSocketProbe reconnected = openProbe(0, DOTNET);
         assertThat(reconnected.submit(sessionId, script)).startsWith("RETRYABLE: ");
+        assertThat(reconnected.submit(sessionId, ROLLBACK)).isEqualTo(OK);
         assertThat(reconnected.submit(sessionId, script)).isEqualTo(OK);
         assertThat(reconnected.submit(sessionId, "g.tx().commit()")).isEqualTo(OK);
         assertThat(readWrittenNumbers()).containsExactly(1);
     }
 
     @Test
-    void reportsALostConnectionBeforeABeginReplacesItsTransaction() throws Exception {
+    void reportsALostConnectionAtTheNextBegin() throws Exception {
         String script = "g.tx().begin(); g.addV('%s').property('number', %d)";
         WebSocketProbe lost = openProbe(0, DOTNET);
         assertThat(lost.submit(sessionId, script.formatted(sessionId, 1))).isEqualTo(OK);
@@ -464,6 +466,7 @@ class TransactionSessionTest {
 
         assertThat(reconnected.submit(sessionId, script.formatted(sessionId, 2)))
                 .startsWith("RETRYABLE: ");
+        assertThat(reconnected.submit(sessionId, ROLLBACK)).isEqualTo(OK);
         assertThat(reconnected.submit(sessionId, script.formatted(sessionId, 3) + "; g.tx().commit()"))
                 .isEqualTo(OK);
         assertThat(readWrittenNumbers()).containsExactly(3);
@@ -471,7 +474,7 @@ class TransactionSessionTest {
 
     /** The client gave up on the request to {@code delayed} before its rollback, and does not read that error. */
     @Test
-    void reportsALateAbortByAnotherFrontServerBeforeABeginReplacesTheNextTransaction() throws Exception {
+    void reportsALateAbortByAnotherFrontServerAtTheNextBegin() throws Exception {
         String script = "g.tx().begin(); g.addV('%s').property('number', %d)";
         WebSocketProbe owner = openProbe(0, DOTNET);
         WebSocketProbe delayed = openProbe(1, DOTNET);
@@ -481,6 +484,7 @@ class TransactionSessionTest {
         assertThat(delayed.submit(sessionId, "g.inject(1)")).startsWith("RETRYABLE: ");
 
         assertThat(owner.submit(sessionId, script.formatted(sessionId, 3))).startsWith("RETRYABLE: ");
+        assertThat(owner.submit(sessionId, ROLLBACK)).isEqualTo(OK);
         assertThat(owner.submit(sessionId, script.formatted(sessionId, 4) + "; g.tx().commit()"))
                 .isEqualTo(OK);
         assertThat(readWrittenNumbers()).containsExactly(4);
@@ -582,9 +586,9 @@ class TransactionSessionTest {
             assertThat(first.submit(sessionId, ROLLBACK)).isEqualTo(OK);
         }
         for (String boundary : List.of("g.tx().commit()", "g.tx().begin()")) {
-            assertThat(first.submit(sessionId, "g.addV()")).isEqualTo(OK);
-            assertThat(second.submit(sessionId, boundary)).isEqualTo(OK);
-            assertThat(first.submit(sessionId, ROLLBACK)).isEqualTo(OK);
+            assertThat(first.submit(boundary + sessionId, "g.addV()")).isEqualTo(OK);
+            assertThat(second.submit(boundary + sessionId, boundary)).isEqualTo(OK);
+            assertThat(first.submit(boundary + sessionId, ROLLBACK)).isEqualTo(OK);
         }
     }
 
@@ -650,7 +654,6 @@ class TransactionSessionTest {
                 }
                 delayed.sendMessage(request);
                 BlockingWebSocket.Frame frame = delayed.readFrame();
-                frame = frame.isPing() ? delayed.readFrame() : frame;
                 assertThat(WebSocketProbe.describeResponse(Unpooled.wrappedBuffer(frame.payload())))
                         .startsWith("RETRYABLE: ");
             }
@@ -679,8 +682,7 @@ class TransactionSessionTest {
             assertThat(first.submit(sessionId, COMMIT)).startsWith("RETRYABLE: ");
 
             assertThat(first.submit(sessionId, ROLLBACK)).isEqualTo(OK);
-            slow.sendMessage(WebSocketProbe.encodeRequest(sessionId, createWrite(3)));
-            slow.readMessage();
+            assertThat(first.submit(sessionId, createWrite(3))).isEqualTo(OK);
             assertThat(first.submit(sessionId, COMMIT)).isEqualTo(OK);
         }
         assertThat(readWrittenNumbers()).containsExactly(3);
@@ -711,56 +713,6 @@ class TransactionSessionTest {
         for (Object request : List.of("g.addV()", read, COMMIT, ROLLBACK, read, "g.tx().begin(); g.addV()", ROLLBACK)) {
             assertThat(probe.submit(sessionId, request)).isEqualTo(OK);
         }
-    }
-
-    @Test
-    void commitsNoScriptThatARollbackMayHaveOvertaken() throws Exception {
-        WebSocketProbe first = openProbe(0, DOTNET);
-        WebSocketProbe delayed = openProbe(1, DOTNET);
-        String write = "g.addV('%s').property('number', %d)";
-        for (String script : List.of(
-                "g.tx().begin()", write.formatted(sessionId, 1), "g.tx().rollback()", write.formatted(sessionId, 2))) {
-            assertThat(first.submit(sessionId, script)).isEqualTo(OK);
-        }
-
-        assertThat(delayed.submit(sessionId, write.formatted(sessionId, 3))).startsWith("RETRYABLE: ");
-        assertThat(delayed.submit(sessionId, write.formatted(sessionId, 4))).startsWith("RETRYABLE: ");
-        assertThat(delayed.submit(sessionId, write.formatted(sessionId, 4))).isEqualTo(OK);
-        assertThat(delayed.submit(sessionId, write.formatted(sessionId, 5))).isEqualTo(OK);
-        assertThat(readWrittenNumbers()).containsExactlyInAnyOrder(2, 4, 5);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"true, false", "true, true", "false, false"})
-    void keepsADelayedScriptOutOfTheNextTransactionAndAdmitsTheRetry(boolean rollsBack, boolean isCommitDelayed)
-            throws Exception {
-        WebSocketProbe first = openProbe(0, DOTNET);
-        WebSocketProbe second = openProbe(0, DOTNET);
-        String write = "g.addV('%s').property('number', %d)";
-        assertThat(first.submit(sessionId, "g.tx().begin(); " + write.formatted(sessionId, 1)))
-                .isEqualTo(OK);
-        assertThat(first.submit(sessionId, rollsBack ? "g.tx().rollback()" : "g.fail()")
-                        .equals(OK))
-                .isEqualTo(rollsBack);
-        assertThat(first.submit(sessionId, "g.tx().begin(); " + write.formatted(sessionId, 2)))
-                .isEqualTo(OK);
-
-        assertThat(second.submit(sessionId, isCommitDelayed ? "g.tx().commit()" : write.formatted(sessionId, 3)))
-                .startsWith("RETRYABLE: ");
-        assertThat(first.submit(sessionId, "g.tx().commit()")).startsWith("RETRYABLE: ");
-        assertThat(readWrittenNumbers()).isEmpty();
-
-        List<String> retry = List.of(
-                "g.tx().rollback()",
-                "g.tx().begin()",
-                write.formatted(sessionId, 4),
-                write.formatted(sessionId, 5),
-                "g.tx().commit()");
-        for (int index = 0; index < retry.size(); index++) {
-            assertThat((index % 2 == 0 ? first : second).submit(sessionId, retry.get(index)))
-                    .isEqualTo(OK);
-        }
-        assertThat(readWrittenNumbers()).containsExactlyInAnyOrder(4, 5);
     }
 
     @ParameterizedTest
