@@ -27,8 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Turns a write set into mutations, and adds the read conditions that they require. An instance plans once.
  *
- * <p>It reads what the transaction has not read yet, in at most four parallel rounds: the edges of dropped vertices;
- * the neighbors that {@link WindowReads} tests;
+ * <p>It reads what the transaction has not read yet, in at most three parallel rounds: the edges of dropped vertices;
  * the written vertices and the endpoints of added edges; the claims. Mutations are ordered so that each applies to the
  * result of the earlier ones: edge removals, vertex drops, creations and properties, edge additions, claims.
  */
@@ -65,7 +64,6 @@ final class CommitPlanner {
     CompletableFuture<List<Mutation>> planMutations() {
         return removeEdgesOfDroppedVertices()
                 .thenCompose(removed -> checkCancelledVertexIds())
-                .thenCompose(removed -> reads.planWindowConditions(cache))
                 .thenCompose(removed -> {
                     List<ElementId> wholeIds = new ArrayList<>();
                     Set<ElementId> labelIds = collectStoredEndpoints();

@@ -41,7 +41,12 @@ public interface EdgeTest {
         return List.of();
     }
 
-    /** Returns whether the later steps use only the count, sum, mean or an extreme of what passes this test. */
+    /** Returns whether a further condition, which this test does not evaluate, decides on what passes it. */
+    default boolean hasUnknownCondition() {
+        return false;
+    }
+
+    /** Returns whether the later steps use only the existence, count, sum, mean or an extreme of what passes this test. */
     default boolean isAggregated() {
         return false;
     }

@@ -17,6 +17,7 @@ import io.stratagraph.transaction.search.IndexClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ public final class GraphTransaction {
     private final GraphReader reader;
     private final GraphReader prefetchReader;
     private final List<Runnable> abortListeners = new ArrayList<>(0);
+    private boolean hasPlannedUpsert;
 
     GraphTransaction(IndexClient indexClient, Snapshot snapshot, Mode mode) {
         this.snapshot = snapshot;
@@ -97,13 +99,6 @@ public final class GraphTransaction {
     public void setIsolation(Isolation isolation) {
         if (state != null) {
             state.reads().setIsolation(isolation);
-        }
-    }
-
-    /** Until the isolation is set again, validates every read of edges that would have found an edge which the transaction adds. */
-    public void markEdgeUpsert() {
-        if (state != null) {
-            state.reads().markEdgeUpsert();
         }
     }
 
@@ -237,6 +232,15 @@ public final class GraphTransaction {
         if (mode == Mode.INTERACTIVE) {
             getWriteState().reads().startInteractiveRequest();
         }
+    }
+
+    /** See {@link ReadSet#planUpsertConditions}. No read or write of a query may follow. A second call has no effect. */
+    CompletableFuture<Void> planUpsertConditions() {
+        if (state == null || state.writes().isEmpty() || hasPlannedUpsert) {
+            return CompletableFuture.completedFuture(null);
+        }
+        hasPlannedUpsert = true;
+        return state.reads().planUpsertConditions(state, snapshot.getPartitionCount());
     }
 
     WriteState getWriteState() {

@@ -2,6 +2,7 @@ package io.stratagraph.transaction;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
@@ -9,11 +10,8 @@ import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
-import io.stratagraph.model.query.EdgeRanges;
-import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.SearchCondition;
-import io.stratagraph.model.query.ValuePredicate;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.transaction.read.Page;
 import java.util.ArrayList;
@@ -33,19 +31,6 @@ final class ReadSet {
     /** Storage tests each recent change of a list against each of its ranges, so further ranges become the whole list. */
     private static final int MAX_RANGE_COUNT_PER_LIST = 8;
 
-    /** Each added edge is tested against each filter list of a condition, so further ones become the empty list. */
-    private static final int MAX_FILTER_LIST_COUNT = 64;
-
-    private static final Set<Operator> INEQUALITIES = Set.of(Operator.LT, Operator.LTE, Operator.GT, Operator.GTE);
-
-    /** The filters of one read of edges: those of storage, and those of the front server. */
-    private record ListFilters(List<PropertyFilter> filters, EdgeTest laterFilters) {
-        boolean testEdge(EdgeRecord edge) {
-            return filters.stream().allMatch(filter -> filter.test(edge))
-                    && laterFilters.testEdge(edge, null) != EdgeTest.Verdict.FAILS;
-        }
-    }
-
     private final WriteSet writes;
     private final Set<ReadCondition> distinctConditions = new HashSet<>();
     private final List<ReadCondition> conditions = new ArrayList<>();
@@ -59,11 +44,8 @@ final class ReadSet {
     /** What queries read under {@link Isolation#SNAPSHOT}, and a later write may still require to be validated. */
     private final Set<ReadCondition> snapshotReads = new LinkedHashSet<>();
 
-    /** The filters of the queries behind each of the {@link #snapshotReads} of edges, whose bounds may accept more edges. */
-    private final Map<ReadCondition, List<ListFilters>> snapshotFilters = new HashMap<>();
-
-    /** Null until the first one. */
-    private @Nullable WindowReads windowReads;
+    /** Null until the first read of edges under {@link Isolation#SNAPSHOT}, and after {@link #planUpsertConditions}. */
+    private @Nullable EdgeReadSet edgeReads;
 
     /** The vertices of which a query has read all properties, with the strictest isolation of those reads. */
     private final Map<ElementId, Isolation> wholeReads = new HashMap<>();
@@ -72,7 +54,6 @@ final class ReadSet {
     private @Nullable StaleReadGuard staleReadGuard;
 
     private Isolation isolation = Isolation.SERIALIZABLE;
-    private boolean isEdgeUpsert;
     private int claimCount;
 
     ReadSet(WriteSet writes) {
@@ -81,11 +62,6 @@ final class ReadSet {
 
     void setIsolation(Isolation newIsolation) {
         isolation = newIsolation;
-        isEdgeUpsert = false;
-    }
-
-    void markEdgeUpsert() {
-        isEdgeUpsert = true;
     }
 
     Isolation getIsolation() {
@@ -99,7 +75,7 @@ final class ReadSet {
     }
 
     List<SearchCondition> collectSearches(int partitionCount) {
-        return searches.collectConditions(writes, partitionCount);
+        return searches.collectConditions(partitionCount);
     }
 
     /** Adds a condition that is validated under any isolation. */
@@ -136,6 +112,13 @@ final class ReadSet {
         }
     }
 
+    /** Records that the snapshot has no {@code vertex}, which an upsert relies on like on an empty search. */
+    void addAbsentVertex(ElementId vertex) {
+        if (isolation == Isolation.SNAPSHOT) {
+            snapshotReads.add(new ReadCondition.VertexExistence(vertex));
+        }
+    }
+
     void startInteractiveRequest() {
         staleReadGuard = new StaleReadGuard();
     }
@@ -154,7 +137,7 @@ final class ReadSet {
         return conditions.size()
                 + snapshotReads.size()
                 + searches.getCount()
-                + (windowReads == null ? 0 : windowReads.getCount());
+                + (edgeReads == null ? 0 : edgeReads.getCount());
     }
 
     /** Adds what {@code query} tests and returns at {@code vertex}, except what the transaction wrote itself. */
@@ -197,47 +180,60 @@ final class ReadSet {
             @Nullable EdgeRecord lastEdge,
             boolean isEmpty,
             List<EdgeRecord> edges) {
-        if (isolation == Isolation.SNAPSHOT && (isEdgeUpsert || mayPrecedeAddition(query, isEmpty))) {
-            ListFilters filters = new ListFilters(query.filters(), laterFilters);
-            query.forEachReadCondition(vertex, lastEdge, read -> addSnapshotListRead(read, filters));
+        query.forEachReadCondition(vertex, lastEdge, this::addQueryRead);
+        if (isolation == Isolation.SNAPSHOT) {
+            edgeReads = Objects.requireNonNullElseGet(edgeReads, () -> new EdgeReadSet(writes));
+            edgeReads.addRead(vertex, query, laterFilters, lastEdge, isEmpty, edges);
             checkConditionCount();
-        } else {
-            query.forEachReadCondition(vertex, lastEdge, this::addQueryRead);
-            if (isolation == Isolation.SNAPSHOT && query.neighbor() == null) {
-                windowReads = windowReads == null ? new WindowReads(writes) : windowReads;
-                windowReads.addRead(vertex, query, laterFilters, lastEdge, isEmpty, edges);
-                checkConditionCount();
-            }
         }
     }
 
-    /** Adds the conditions of the {@link WindowReads}, once the writes are complete. */
-    CompletableFuture<Void> planWindowConditions(SnapshotCache cache) {
-        return windowReads == null
-                ? CompletableFuture.completedFuture(null)
-                : windowReads.planConditions(cache, this::addCondition);
+    /**
+     * Adds the conditions that depend on whether the transaction is an upsert: whether it creates an element that one of its look-ups,
+     * by id, unique value, search or edges, may have found. All its look-ups are then validated, because a concurrent upsert may create
+     * an element that only another of them finds. The writes of {@code state} must be complete.
+     */
+    CompletableFuture<Void> planUpsertConditions(WriteState state, int partitionCount) {
+        EdgeReadSet edges = edgeReads;
+        edgeReads = null;
+        if (edges == null && snapshotReads.isEmpty() && !searches.hasLookups()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return (edges == null
+                        ? CompletableFuture.completedFuture(false)
+                        : edges.testAddedEdges(state, this::addCondition))
+                .thenAccept(addsMatchingEdge -> {
+                    if (addsMatchingEdge || createsReadKey() || searches.createsMatch(writes, partitionCount)) {
+                        validateLookups(edges);
+                    }
+                });
     }
 
-    private void addSnapshotListRead(ReadCondition read, ListFilters filters) {
-        snapshotReads.add(read);
-        List<ListFilters> filterLists = snapshotFilters.computeIfAbsent(read, _ -> new ArrayList<>(1));
-        if (filterLists.size() <= MAX_FILTER_LIST_COUNT && !filterLists.contains(filters)) {
-            filterLists.add(
-                    filterLists.size() < MAX_FILTER_LIST_COUNT ? filters : new ListFilters(List.of(), EdgeTest.NONE));
-        }
-    }
-
-    /** Tells the look-up of an upsert from a check that found edges in a window, counted some, or took the first in an order. */
-    private static boolean mayPrecedeAddition(AdjacencyQuery query, boolean isEmpty) {
-        if (!isEmpty && query.output() == AdjacencyQuery.Output.COUNT) {
-            return false;
-        }
-        List<ValuePredicate> predicates = query.filters().stream()
-                .flatMap(filter -> filter.predicates().stream())
+    private void validateLookups(@Nullable EdgeReadSet edges) {
+        searches.validateLookups();
+        List<ReadCondition> absentVertices = snapshotReads.stream()
+                .filter(ReadCondition.VertexExistence.class::isInstance)
                 .toList();
-        boolean hasWindow = predicates.stream().map(ValuePredicate::operator).anyMatch(INEQUALITIES::contains);
-        return predicates.stream().anyMatch(UniqueLookups::testsEquality)
-                || (query.order() == null && (isEmpty || !hasWindow));
+        absentVertices.forEach(snapshotReads::remove);
+        absentVertices.forEach(this::addCondition);
+        if (edges != null) {
+            edges.collectUpsertConditions(this::addCondition);
+        }
+    }
+
+    /** Returns whether the transaction takes an id or a unique value that it has looked up. */
+    private boolean createsReadKey() {
+        return writes.getVertexChanges().stream()
+                        .anyMatch(change -> change.createdLabel != null
+                                && snapshotReads.contains(new ReadCondition.VertexExistence(change.id)))
+                || writes.getEdgeChanges().stream()
+                        .anyMatch(change -> change.stored == null
+                                && change.key.supplied()
+                                && distinctConditions.contains(
+                                        new ReadCondition.Claim(ClaimKey.forEdgeId(change.key.localId()))))
+                || conditions.stream()
+                        .anyMatch(condition -> condition instanceof ReadCondition.Claim(ClaimKey key)
+                                && !writes.getClaimCandidates(key).isEmpty());
     }
 
     /** Adds what the query's {@code result} at {@code vertex} depends on. No edge after a reached limit can change it. */
@@ -280,7 +276,6 @@ final class ReadSet {
         if (!snapshotReads.isEmpty()) {
             snapshotReads.forEach(this::addWrittenProperties);
             addWrittenPairs();
-            snapshotReads.stream().filter(this::coversAddedEdge).forEach(this::addCondition);
         }
         return conditions;
     }
@@ -294,22 +289,6 @@ final class ReadSet {
             excludedKeys.forEach(keys::remove);
             keys.forEach(key -> addCondition(new ReadCondition.Property(vertex, key)));
         }
-    }
-
-    private boolean coversAddedEdge(ReadCondition read) {
-        ReadCondition widened = read instanceof ReadCondition.AdjacencyRange range ? range.list() : read;
-        return widened instanceof ReadCondition.Adjacency list
-                && list.neighbor() == null
-                && !distinctConditions.contains(list)
-                && writes.getEdgeChanges(list.vertex(), list.direction()).stream()
-                        .anyMatch(change -> change.stored == null
-                                && change.current != null
-                                && EdgeRanges.coversEdge(read, list.direction(), change.current)
-                                && passesFilters(read, change.current));
-    }
-
-    private boolean passesFilters(ReadCondition read, EdgeRecord edge) {
-        return Objects.requireNonNull(snapshotFilters.get(read)).stream().anyMatch(filters -> filters.testEdge(edge));
     }
 
     /** Looks the conditions up by edge, because a vertex may have many of both. */

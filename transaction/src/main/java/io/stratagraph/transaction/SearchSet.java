@@ -21,11 +21,13 @@ import java.util.Set;
 final class SearchSet {
     private final Set<SearchCondition> serializableSearches = new LinkedHashSet<>();
 
-    /** Validated only as the look-up of an upsert: if the transaction creates a match. */
+    /** Validated only after {@link #validateLookups}. */
     private final Set<SearchCondition> snapshotSearches = new LinkedHashSet<>();
 
     /** The ordered searches that were not read to their end, each with the latest value that it has returned. */
     private final Map<Prefix, Bound> prefixBounds = new LinkedHashMap<>();
+
+    private boolean validatesLookups;
 
     private record Prefix(SearchCondition search, PropertyOrder order, Isolation isolation) {}
 
@@ -62,19 +64,43 @@ final class SearchSet {
         });
     }
 
-    /** Returns what the commit of {@code writes} must validate on each of {@code partitionCount} partitions. */
-    List<SearchCondition> collectConditions(WriteSet writes, int partitionCount) {
+    /** Returns whether a search ran under {@link Isolation#SNAPSHOT}. */
+    boolean hasLookups() {
+        return getCount() > 0 && !listSearches(Isolation.SNAPSHOT).isEmpty();
+    }
+
+    /** Returns whether {@code writes} may create a match of a search under {@link Isolation#SNAPSHOT}. */
+    boolean createsMatch(WriteSet writes, int partitionCount) {
+        return SearchWidener.widenToFit(listSearches(Isolation.SNAPSHOT), partitionCount).stream()
+                .anyMatch(lookup -> createsMatch(writes, lookup));
+    }
+
+    /** Makes the commit validate the searches under {@link Isolation#SNAPSHOT} too. */
+    void validateLookups() {
+        validatesLookups = true;
+    }
+
+    /** Returns what the commit must validate on each of {@code partitionCount} partitions. */
+    List<SearchCondition> collectConditions(int partitionCount) {
         if (getCount() == 0) {
             return List.of();
         }
-        List<SearchCondition> validated = new ArrayList<>(serializableSearches);
-        List<SearchCondition> lookups = new ArrayList<>(snapshotSearches);
-        prefixBounds.forEach((prefix, bound) -> (prefix.isolation == Isolation.SERIALIZABLE ? validated : lookups)
-                .add(new SearchCondition(false, prefix.search.labels(), prefix.search.filters(), bound)));
-        SearchWidener.widenToFit(lookups, partitionCount).stream()
-                .filter(lookup -> createsMatch(writes, lookup))
-                .forEach(validated::add);
+        List<SearchCondition> validated = listSearches(Isolation.SERIALIZABLE);
+        if (validatesLookups) {
+            validated.addAll(listSearches(Isolation.SNAPSHOT));
+        }
         return SearchWidener.mergeExactly(SearchWidener.widenToFit(validated, partitionCount));
+    }
+
+    private List<SearchCondition> listSearches(Isolation isolation) {
+        List<SearchCondition> searches =
+                new ArrayList<>(isolation == Isolation.SERIALIZABLE ? serializableSearches : snapshotSearches);
+        prefixBounds.forEach((prefix, bound) -> {
+            if (prefix.isolation == isolation) {
+                searches.add(new SearchCondition(false, prefix.search.labels(), prefix.search.filters(), bound));
+            }
+        });
+        return searches;
     }
 
     private static boolean createsMatch(WriteSet writes, SearchCondition search) {

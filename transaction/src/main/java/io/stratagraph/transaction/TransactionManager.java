@@ -193,6 +193,13 @@ public final class TransactionManager {
             recordReads(transaction);
             return CompletableFuture.completedFuture(null);
         }
+        return Futures.callSafely(transaction::planUpsertConditions)
+                .thenCompose(_ -> planCommit(transaction))
+                .whenComplete((mutations, error) -> recordReads(transaction))
+                .thenCompose(mutations -> sendCommit(transaction, mutations));
+    }
+
+    private CompletableFuture<List<Mutation>> planCommit(GraphTransaction transaction) {
         CompletableFuture<List<Mutation>> planned = Futures.callSafely(() -> uniqueEdgeCheck
                 .checkNewEdges(transaction)
                 .thenCompose(_ -> new CommitPlanner(transaction).planMutations()));
@@ -203,8 +210,7 @@ public final class TransactionManager {
             // The coordinator needs a recent timestamp to keep the outcome known.
             planned = planned.thenCombine(view.getTimestamp(), (mutations, timestamp) -> mutations);
         }
-        return planned.whenComplete((mutations, error) -> recordReads(transaction))
-                .thenCompose(mutations -> sendCommit(transaction, mutations));
+        return planned;
     }
 
     /** Ends {@code transaction} without applying its writes. */
@@ -311,7 +317,9 @@ public final class TransactionManager {
 
         private void runAttempt(GraphTransaction transaction) {
             long startNanos = loop.getNanos();
-            Futures.callSafely(() -> body.apply(transaction)).whenComplete((value, error) -> {
+            CompletableFuture<T> planned = Futures.callSafely(() -> body.apply(transaction))
+                    .thenCompose(value -> transaction.planUpsertConditions().thenApply(_ -> value));
+            planned.whenComplete((value, error) -> {
                 if (error != null) {
                     rollBack(transaction);
                     handleFailure(Futures.unwrap(error));

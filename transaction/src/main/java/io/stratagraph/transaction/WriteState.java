@@ -40,8 +40,11 @@ record WriteState(SnapshotCache cache, WriteSet writes, ReadSet reads) {
             List<@Nullable VertexRecord> records = new ArrayList<>(isStored.length);
             int storedIndex = 0;
             for (int index = 0; index < isStored.length; index++) {
-                records.add(
-                        applyWrites(ids.get(index), isStored[index] ? storedRecords.get(storedIndex++) : null, query));
+                VertexRecord stored = isStored[index] ? storedRecords.get(storedIndex++) : null;
+                if (isStored[index] && stored == null) {
+                    reads.addAbsentVertex(ids.get(index));
+                }
+                records.add(applyWrites(ids.get(index), stored, query));
             }
             return records;
         });

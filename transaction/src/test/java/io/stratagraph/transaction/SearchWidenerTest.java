@@ -10,7 +10,6 @@ import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.SearchCondition;
 import io.stratagraph.model.query.TermFilter;
-import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.transaction.PrepareRecord;
 import io.stratagraph.transaction.read.Page;
 import java.util.ArrayList;
@@ -75,7 +74,7 @@ class SearchWidenerTest {
                     Isolation.SERIALIZABLE);
         }
 
-        assertThat(searches.collectConditions(new WriteSet(Schema.EMPTY), 6)).hasSize(1);
+        assertThat(searches.collectConditions(6)).hasSize(1);
     }
 
     @Test

@@ -12,7 +12,6 @@ import io.stratagraph.query.plan.compiler.Compilation;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.transaction.GraphTransaction;
 import io.stratagraph.transaction.IdempotencyKey;
-import io.stratagraph.transaction.Isolation;
 import io.stratagraph.transaction.TransactionManager;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -105,11 +104,7 @@ final class QueryExecutor {
     private CompletableFuture<ResultStream> runTask(
             QueryRequest request, GraphTransaction transaction, ResultStream stream) {
         request.state().startAttempt(transaction, request.options().idempotencyKey() != null);
-        Isolation isolation = request.options().isolation();
-        transaction.setIsolation(isolation);
-        if (isolation == Isolation.SNAPSHOT && request.query().hasEdgeUpsert()) {
-            transaction.markEdgeUpsert();
-        }
+        transaction.setIsolation(request.options().isolation());
         return startQuery(request, transaction, stream)
                 .whenComplete((_, failure) -> stream.stopStreaming(failure != null))
                 .thenApply(_ -> {

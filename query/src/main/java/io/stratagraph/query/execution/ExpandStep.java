@@ -15,6 +15,7 @@ import io.stratagraph.query.plan.Plans;
 import io.stratagraph.query.plan.value.Bulks;
 import io.stratagraph.query.plan.value.EvaluationException;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.transaction.EdgeTest;
 import io.stratagraph.transaction.read.Page;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -40,6 +41,7 @@ final class ExpandStep implements WindowOperator.Step {
     private final Expand node;
     private final AdjacencyReader adjacency;
     private final boolean hasDistinctInput;
+    private final EdgeTest laterFilters;
     private int maxWindowSize = MAX_WINDOW_SIZE;
 
     /** {@code hasDistinctInput} says that no vertex occurs twice, so that the lists need no cache. */
@@ -48,6 +50,7 @@ final class ExpandStep implements WindowOperator.Step {
         this.scope = scope;
         this.node = node;
         this.adjacency = scope.context.graph.getAdjacency();
+        this.laterFilters = scope.context.findLaterFilters(node);
     }
 
     @Override
@@ -97,13 +100,12 @@ final class ExpandStep implements WindowOperator.Step {
 
     /** Other steps must then register their own read of a list, so it is not cached. */
     private boolean registersFilters() {
-        return !node.laterFilters().isEmpty()
-                && scope.context.transaction.getReader().hasSnapshotIsolation();
+        return !laterFilters.equals(EdgeTest.NONE);
     }
 
     private CompletableFuture<List<Page<Object>>> readUncached(List<ElementId> ids, AdjacencyQuery query) {
         return registersFilters()
-                ? adjacency.readCandidates(ids, query, node.laterFilters())
+                ? adjacency.readCandidates(ids, query, laterFilters)
                 : adjacency.readUncached(ids, query);
     }
 

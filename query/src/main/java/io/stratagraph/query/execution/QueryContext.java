@@ -3,10 +3,15 @@ package io.stratagraph.query.execution;
 import io.stratagraph.query.execution.batch.PathNode;
 import io.stratagraph.query.execution.batch.Row;
 import io.stratagraph.query.execution.batch.TraverserBatch;
+import io.stratagraph.query.plan.PlanNode;
 import io.stratagraph.query.plan.QueryPlan;
+import io.stratagraph.query.plan.ResultUse;
 import io.stratagraph.query.plan.value.Values;
 import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.transaction.EdgeTest;
 import io.stratagraph.transaction.GraphTransaction;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -27,6 +32,7 @@ final class QueryContext {
     private final QueryPlan plan;
     private final RequestContext request;
     private final BiConsumer<Object, Throwable> resumeAction;
+    private @Nullable Map<PlanNode, ResultUse> resultUses;
     private long totalWorkUnits;
     private long sliceEndWorkUnits;
     private boolean isClosed;
@@ -110,6 +116,15 @@ final class QueryContext {
     <V> Operator continueAfter(CompletableFuture<V> read, Function<V, Operator> continuation) {
         watchFuture(read);
         return Operator.defer(_ -> read.isDone() ? continuation.apply(read.join()) : null);
+    }
+
+    /** Returns what the rest of the request requires of the edges of {@code node}, if the isolation depends on that. */
+    EdgeTest findLaterFilters(PlanNode.Expand node) {
+        if (!transaction.getReader().hasSnapshotIsolation()) {
+            return EdgeTest.NONE;
+        }
+        resultUses = Objects.requireNonNullElseGet(resultUses, () -> ResultUse.findUses(plan.statements()));
+        return node.laterFilters().withUse(resultUses.getOrDefault(node, ResultUse.CLIENT));
     }
 
     boolean isMutating() {

@@ -163,11 +163,6 @@ public final class Query {
         return hasGeneratedLiteral;
     }
 
-    /** Returns whether the statements appear to add an edge only if they do not find it. */
-    public boolean hasEdgeUpsert() {
-        return isMutating() && EdgeUpsertDetector.containsUpsert(statements);
-    }
-
     public boolean hasRegex() {
         return normalizer.hasRegex();
     }

@@ -11,8 +11,19 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code nodes} after a read of edges, evaluated on one edge, its neighbor and their property values without any read. */
-public record EdgeFilters(List<PlanNode> nodes, boolean isAggregated) implements EdgeTest {
-    public static final EdgeFilters NONE = new EdgeFilters(List.of(), false);
+public record EdgeFilters(List<PlanNode> nodes, Remainder remainder) implements EdgeTest {
+    /** What follows the {@code nodes}. */
+    public enum Remainder {
+        /** The end of their plan. */
+        NOTHING,
+        AGGREGATE,
+        /** Steps that are not evaluated, and among them no condition. */
+        PROJECTION,
+        /** A condition that is not evaluated. */
+        CONDITION
+    }
+
+    public static final EdgeFilters NONE = new EdgeFilters(List.of(), Remainder.PROJECTION);
 
     /** The position of a traverser at a vertex whose record is not known. */
     private static final Object UNKNOWN_VERTEX = new Object();
@@ -21,14 +32,12 @@ public record EdgeFilters(List<PlanNode> nodes, boolean isAggregated) implements
     public static EdgeFilters of(List<PlanNode> steps) {
         List<PlanNode> evaluable =
                 steps.stream().takeWhile(EdgeFilters::isEvaluable).toList();
-        boolean isAggregated = evaluable.size() < steps.size()
-                && steps.get(evaluable.size()) instanceof PlanNode.Reduce reduce
-                && reduce.reduction() != Reduction.FOLD;
+        Remainder remainder = classifyRemainder(steps.subList(evaluable.size(), steps.size()));
         List<PlanNode> nodes = new ArrayList<>();
         for (PlanNode step : evaluable) {
             if (!ignoresContent(step)) {
                 nodes.add(step);
-            } else if (isAggregated) {
+            } else if (remainder == Remainder.AGGREGATE) {
                 // An edge for which a by() has no result is not aggregated, so it must not exempt the read.
                 step.children().stream()
                         .filter(child -> Plans.containsNode(child, EdgeFilters::mayReject))
@@ -38,7 +47,29 @@ public record EdgeFilters(List<PlanNode> nodes, boolean isAggregated) implements
         while (!nodes.isEmpty() && !mayReject(nodes.getLast())) {
             nodes.removeLast();
         }
-        return new EdgeFilters(nodes, isAggregated);
+        return new EdgeFilters(nodes, remainder);
+    }
+
+    private static Remainder classifyRemainder(List<PlanNode> steps) {
+        if (steps.isEmpty()) {
+            return Remainder.NOTHING;
+        }
+        if (steps.getFirst() instanceof PlanNode.Reduce reduce && reduce.reduction() != Reduction.FOLD) {
+            return Remainder.AGGREGATE;
+        }
+        return Plans.containsNode(steps, ResultUse::isCondition) ? Remainder.CONDITION : Remainder.PROJECTION;
+    }
+
+    /** Returns the test for a read whose plan has {@code use}. */
+    public EdgeTest withUse(ResultUse use) {
+        Remainder combined = remainder;
+        if (use != ResultUse.CLIENT && remainder != Remainder.AGGREGATE) {
+            combined = use == ResultUse.EXISTENCE && remainder == Remainder.NOTHING
+                    ? Remainder.AGGREGATE
+                    : Remainder.CONDITION;
+        }
+        boolean testsNothing = nodes.isEmpty() && (combined == Remainder.NOTHING || combined == Remainder.PROJECTION);
+        return testsNothing ? EdgeTest.NONE : new EdgeFilters(nodes, combined);
     }
 
     /** {@code values(key)} has no result for an element without that key. */
@@ -66,8 +97,14 @@ public record EdgeFilters(List<PlanNode> nodes, boolean isAggregated) implements
                 || node instanceof PlanNode.MergeRows;
     }
 
-    public boolean isEmpty() {
-        return nodes.isEmpty() && !isAggregated;
+    @Override
+    public boolean isAggregated() {
+        return remainder == Remainder.AGGREGATE;
+    }
+
+    @Override
+    public boolean hasUnknownCondition() {
+        return remainder == Remainder.CONDITION;
     }
 
     @Override

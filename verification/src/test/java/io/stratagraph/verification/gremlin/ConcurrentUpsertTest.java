@@ -194,21 +194,25 @@ class ConcurrentUpsertTest {
             NEWEST.values('amount').sum()                                              | false | false
             RECENT.values('amount').sum()                                              | false | false
             not(NEWEST.values('reference'))                                            | false | false
-            NEWEST.inV().has('kind', containing('payee'))                              | false | true
-            NEWEST.inV().hasId(neq('a'))                                               | false | true
-            RECENT.where(inV().hasLabel('payee')).count()                              | false | true
-            RECENT.has('reference', regex('^r'))                                       | false | true
-            RECENT.values('time').fold().any(gt(1))                                    | false | true
+            NEWEST.inV().has('kind', containing('payee'))                              | false | false
+            NEWEST.inV().hasId(neq('a'))                                               | false | false
+            RECENT.where(inV().hasLabel('payee')).count()                              | false | false
+            RECENT.has('reference', regex('^r'))                                       | false | false
+            RECENT.values('time').fold().any(gt(1))                                    | false | false
             NEWEST.values('reference')                                                 | false | false
             NEWEST.values('time')                                                      | false | true
             NEWEST.groupCount().by('reference').select('r1')                           | false | true
-            map(NEWEST.fold()).unfold().has('reference', 'r1')                         | false | true
-            local(NEWEST).has('reference', 'r1')                                       | false | true
-            NEWEST.where(math('_ * 2').by('amount').is(100))                           | false | true
+            map(NEWEST.fold()).unfold().has('reference', 'r1')                         | false | false
+            local(NEWEST).has('reference', 'r1')                                       | false | false
+            NEWEST.where(math('_ * 2').by('amount').is(100))                           | false | false
             NEWEST.has('amount', gt(1000))                                             | true  | true
             NEWEST.has('time', gt(0)).count()                                          | true  | true
             NEWEST.values('time').sum()                                                | true  | true
             NEWEST.dedup().by(inV()).order().by(id).count()                            | true  | true
+            project('newest').by(NEWEST.valueMap().fold())                             | false | true
+            where(NEWEST)                                                              | true  | true
+            where(RECENT.inV().hasLabel(within('vertex', 'payee')))                    | true  | true
+            RECENT.inV().hasLabel(within('vertex', 'payee')).count()                   | true  | true
             RECENT.count()                                                             | true  | true
             RECENT.inV().has('flagged', true)                                          | true  | true
             NEWEST.where(otherV().values('kind').is('mule'))                           | true  | true
@@ -224,6 +228,97 @@ class ConcurrentUpsertTest {
                     .as(source)
                     .isEqualTo(commitsToOtherPayee);
         }
+    }
+
+    /**
+     * Two transactions run {@code lookup}, and then one addition each: in one request, and in two. AA, BB and CC are vertices, and AA has
+     * paid and was paid by a fourth one. Whichever commits first, the other fails unless {@code bothCommit}.
+     */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            not(V(AA).bothE('linked').where(otherV().hasId(BB))) | V(AA).addE('linked').to(V(BB)) | V(BB).addE('linked').to(V(AA)) | false
+            not(V(AA).both('linked')) | V(AA).addE('linked').to(V(BB)) | V(CC).addE('linked').to(V(AA)) | false
+            not(V(AA).out('linked').hasId(BB)).not(V(BB).out('linked').hasId(AA)) | V(AA).addE('linked').to(V(BB)) | V(BB).addE('linked').to(V(AA)) | false
+            not(V(AA, BB).outE('linked')) | V(AA).addE('linked').to(V(CC)) | V(BB).addE('linked').to(V(CC)) | false
+            not(V(AA).outE('approved', 'declined')) | V(AA).addE('approved').to(V(BB)) | V(AA).addE('declined').to(V(CC)) | false
+            V(AA).outE('approved', 'declined').count().is(0) | V(AA).addE('approved').to(V(BB)) | V(AA).addE('declined').to(V(CC)) | false
+            not(V(AA).outE('paid').has('x', 1)).not(V(AA).outE('paid').has('y', containing('z'))) | PAY_B.property('x', 1) | PAY_C.property('y', 'z') | false
+            not(V(AA).bothE('paid').order().by('time', desc).limit(10).has('x', 1)) | PAY_B.property('x', 1) | V(CC).addE('paid').to(V(AA)).property([time: 2, x: 1]) | false
+            not(V(AA).RECENT.inV().has('tier', startingWith('g'))) | PAY_B | PAY_C | false
+            not(V(AA).RECENT.inV().values('tier').is('gold')) | PAY_B | PAY_C | false
+            not(V(AA).RECENT.inV().has('tier', 'new')) | V(AA).addE('paid').to(addV().property('tier', 'new')).property('time', 2) | V(AA).addE('paid').to(addV().property('tier', 'new')).property('time', 2) | false
+            not(V(AA).RECENT.has('x', regex('^r'))) | PAY_B.property('x', 'r1') | PAY_C.property('x', 'r2') | false
+            not(V(AA).local(RECENT.limit(5)).has('x', 1)) | PAY_B.property('x', 1) | PAY_C.property('x', 1) | false
+            V(AA).not(local(RECENT.inV()).has('tier', 'gold')) | PAY_B | PAY_C | false
+            V(AA).local(RECENT.inV()).has('tier', 'gold').fold() | PAY_B | PAY_C | false
+            V(AA).sideEffect(RECENT.valueMap()) | PAY_B | PAY_C | true
+            not(V(AA).RECENT.groupCount().by('x').select('r')) | PAY_B.property('x', 'r') | PAY_C.property('x', 'r') | false
+            V(AA).RECENT.values('time').fold().not(unfold().is(2)) | PAY_B | PAY_C | false
+            V(AA).coalesce(outE('sent').order().by('time').limit(10), constant(0)) | V(AA).addE('sent').to(V(BB)).property('time', 2) | V(AA).addE('sent').to(V(CC)).property('time', 2) | false
+            identity() | PAY_B.property('x', 1).outV().outE('paid').has('x', 1).count().is(1) | PAY_C.property('x', 1).outV().outE('paid').has('x', 1).count().is(1) | false
+            not(V().hasLabel('card').or(has('indexed', VALUE), has('indexed', -VALUE))) | addV('card').property('indexed', VALUE) | addV('card').property('indexed', -VALUE) | false
+            not(V().hasLabel('card').or(has('indexed', VALUE), has('unique', VALUE))) | addV('card').property('indexed', VALUE) | addV('card').property('unique', VALUE) | false
+            not(V().has('card', 'indexed', VALUE)).not(V().has('other', 'x', VALUE)) | addV('card').property('indexed', VALUE) | addV('other').property('x', VALUE) | false
+            not(V('firstKeyVALUE', 'secondKeyVALUE')) | addV().property(id, 'firstKeyVALUE') | addV().property(id, 'secondKeyVALUE') | false
+            not(V('firstKeyVALUE')).not(V().has('card', 'indexed', VALUE)) | addV().property(id, 'firstKeyVALUE') | addV('card').property('indexed', VALUE) | false
+            not(E('firstKeyVALUE')).not(V(AA).outE('linked')) | V(BB).addE('other').to(V(CC)).property(id, 'firstKeyVALUE') | V(AA).addE('linked').to(V(BB)) | false
+            not(V(AA).out('owns')).not(V().has('card', 'indexed', VALUE)) | V(AA).addE('owns').to(V(BB)) | addV('card').property('indexed', VALUE) | false
+            not(V(AA).outE('approved')).not(V().has('card', 'indexed', VALUE)) | V(AA).addE('declined').to(V(BB)) | V(AA).addE('other').to(V(CC)) | true
+            not(V(AA).outE('paid').order().by('time', desc).limit(10).has('amount', gt(1000))) | PAY_B.property('amount', 5) | PAY_C.property('amount', 5) | true
+            not(V(AA).RECENT.inV().has('flagged', true)) | PAY_B | PAY_C | true
+            not(V(AA).RECENT.inV().has('flagged', true)) | mergeV([(T.id): 'firstKeyVALUE']).PAY_B | mergeV([(T.id): 'secondKeyVALUE']).PAY_C | true
+            V(AA).where(RECENT.values('time').sum().is(lt(100))) | mergeV([(T.label): 'card', indexed: VALUE]).PAY_B | mergeV([(T.label): 'card', indexed: -VALUE]).PAY_C | true
+            not(V(AA).outE('paid').has('x', 1)) | PAY_B.property('x', 2) | PAY_C.property('x', 2) | true
+            identity() | PAY_B.outV().outE('paid').count() | PAY_C.outV().outE('paid').count() | true
+            """)
+    void validatesAllLookupsOfASnapshotUpsert(
+            String lookup, String firstAddition, String secondAddition, boolean bothCommit) {
+        for (String source : SOURCES) {
+            for (String separator : List.of(".", ";inject(0).")) {
+                String first = "inject(0)." + lookup + separator + firstAddition;
+                String second = "inject(0)." + lookup + separator + secondAddition;
+                assertThat(tryCommitBoth(source, first, second))
+                        .as(source + second)
+                        .isEqualTo(bothCommit);
+                assertThat(tryCommitBoth(source, second, first))
+                        .as(source + first)
+                        .isEqualTo(bothCommit);
+            }
+        }
+    }
+
+    /** Runs two overlapping snapshot transactions, whose requests are separated by semicolons. Returns whether the second commits too. */
+    private static boolean tryCommitBoth(String source, String firstRequests, String secondRequests) {
+        String value = String.valueOf(NEXT_VALUE.getAndIncrement());
+        UnaryOperator<String> fill =
+                steps -> steps.replaceAll("PAY_(.)", "V(AA).addE('paid').to(V($1$1)).property('time', 2)")
+                        .replace("RECENT", "outE('paid').has('time', gte(0))")
+                        .replaceAll("AA|BB|CC", "'$0VALUE'")
+                        .replace("VALUE", value);
+        submitScript(0, fill.apply("""
+                g.addV().property(id, BB).property('tier', 'gold').addV().property(id, CC).property('tier', 'gold').
+                  addV().as('other').addV().property(id, AA).as('a').
+                  addE('paid').to('other').property('time', 1).addE('paid').from('other').to('a').property('time', 1)
+                """)).join();
+        Iterator<String> requests = List.of(firstRequests, secondRequests).iterator();
+        return tryCommitSecond(runTwoTransactions(inside -> {
+            for (String steps : requests.next().split(";", -1)) {
+                assertThat(JavaTranslator.of(inside.with("isolation", "snapshot"))
+                                .translate(Query.parseTraversal(source + fill.apply(steps), Map.of()))
+                                .toList())
+                        .hasSize(1);
+            }
+        }));
+    }
+
+    private static boolean tryCommitSecond(List<Transaction> transactions) {
+        transactions.getFirst().commit();
+        Throwable error = catchThrowable(transactions.getLast()::commit);
+        if (error != null) {
+            assertThat(error).hasStackTraceContaining("RETRYABLE");
+            transactions.getLast().rollback();
+        }
+        return error == null;
     }
 
     private boolean tryCommitSecondPayment(String source, String read, String secondPayee) {
@@ -257,13 +352,9 @@ class ConcurrentUpsertTest {
                     .property(Map.of("time", 2, "amount", 50, "reference", "r1"))
                     .iterate();
         });
-        transactions.getFirst().commit();
-        Throwable error = catchThrowable(transactions.getLast()::commit);
-        if (error != null) {
-            assertThat(error).hasStackTraceContaining("RETRYABLE");
-        }
-        assertThat(g.V(payer).outE().count().next()).isEqualTo(error == null ? 3 : 2);
-        return error == null;
+        boolean isCommitted = tryCommitSecond(transactions);
+        assertThat(g.V(payer).outE().count().next()).isEqualTo(isCommitted ? 3 : 2);
+        return isCommitted;
     }
 
     @Test

@@ -5,6 +5,7 @@ import static io.stratagraph.query.fallback.process.AdjacencyPlanner.OPAQUE_FILT
 import io.stratagraph.query.plan.EdgeFilters;
 import io.stratagraph.query.plan.ElementFilter;
 import io.stratagraph.query.plan.PlanNode;
+import io.stratagraph.query.plan.ResultUse;
 import io.stratagraph.query.plan.value.PropertyView;
 import io.stratagraph.query.plan.value.Reduction;
 import io.stratagraph.transaction.EdgeTest;
@@ -17,8 +18,15 @@ import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.lambda.ValueTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.step.TraversalParent;
+import org.apache.tinkerpop.gremlin.process.traversal.step.branch.BranchStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.branch.OptionalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.branch.RepeatStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.branch.UnionStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.AndStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.ConnectiveStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.DedupGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.DiscardStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.DropStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.FilterStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.HasStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.IsStep;
@@ -27,6 +35,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.filter.OrStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.RangeGlobalStepContract;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.TailGlobalStepContract;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.TraversalFilterStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.CoalesceStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.CountGlobalStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.IdStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.MaxGlobalStep;
@@ -52,8 +61,52 @@ final class EdgeFilterTranslator {
     private EdgeFilterTranslator() {}
 
     static EdgeTest translateLaterSteps(Step<?, ?> read) {
-        EdgeFilters filters = EdgeFilters.of(translateSteps(read.getNextStep()));
-        return filters.isEmpty() ? EdgeTest.NONE : filters;
+        return EdgeFilters.of(translateSteps(read.getNextStep())).withUse(findUse(read.getTraversal()));
+    }
+
+    private static ResultUse findUse(Traversal.Admin<?, ?> traversal) {
+        Step<?, ?> parent = traversal.getParent().asStep();
+        if (parent instanceof TraversalFilterStep || parent instanceof ConnectiveStep) {
+            return ResultUse.EXISTENCE;
+        }
+        for (;
+                !(parent instanceof EmptyStep);
+                parent = parent.getTraversal().getParent().asStep()) {
+            if (isCondition(parent)) {
+                return ResultUse.CONDITION;
+            }
+            for (Step<?, ?> step = parent.getNextStep(); !(step instanceof EmptyStep); step = step.getNextStep()) {
+                if (StepEffects.containsStep(step, EdgeFilterTranslator::isCondition)) {
+                    return ResultUse.CONDITION;
+                }
+            }
+        }
+        return ResultUse.CLIENT;
+    }
+
+    /** Corresponds to {@link ResultUse#isCondition}. */
+    private static boolean isCondition(Step<?, ?> step) {
+        return switch (step) {
+            case RangeGlobalStepContract<?> _,
+                    TailGlobalStepContract<?> _,
+                    DedupGlobalStep<?> _,
+                    DiscardStep<?> _,
+                    DropStep<?> _,
+                    UnionStep<?, ?> _ -> false;
+            case FilterStep<?> _, CoalesceStep<?, ?> _, OptionalStep<?> _, BranchStep<?, ?, ?> _ -> true;
+            case RepeatStep<?> loop ->
+                loop.getLocalChildren().stream()
+                        .anyMatch(test -> !test.getSteps().isEmpty());
+            default -> false;
+        };
+    }
+
+    /** Adds the nodes for {@code step}, which {@link EdgeFilters} does not evaluate. */
+    private static void addOpaqueStep(Step<?, ?> step, List<PlanNode> nodes) {
+        nodes.add(OPAQUE_STEP);
+        if (StepEffects.containsStep(step, EdgeFilterTranslator::isCondition)) {
+            nodes.add(OPAQUE_FILTER);
+        }
     }
 
     private static List<PlanNode> translateSteps(Step<?, ?> first) {
@@ -63,7 +116,7 @@ final class EdgeFilterTranslator {
             if (endpoint != null) {
                 nodes.add(endpoint);
             } else if (StepEffects.hasEffects(step)) {
-                nodes.add(OPAQUE_STEP);
+                addOpaqueStep(step, nodes);
             } else {
                 addStep(step, nodes);
             }
@@ -99,8 +152,8 @@ final class EdgeFilterTranslator {
                     MeanGlobalStep<?, ?> _,
                     MinGlobalStep<?> _,
                     MaxGlobalStep<?> _ -> nodes.add(new PlanNode.Reduce(Reduction.COUNT));
-            case FilterStep<?> _ -> nodes.add(OPAQUE_FILTER);
-            default -> nodes.add(OPAQUE_STEP);
+            case FilterStep<?> _ when isCondition(step) -> nodes.add(OPAQUE_FILTER);
+            default -> addOpaqueStep(step, nodes);
         }
     }
 

@@ -11,6 +11,7 @@ import io.stratagraph.query.plan.PlanNode;
 import io.stratagraph.query.plan.PlanNode.Bound;
 import io.stratagraph.query.plan.PlanNode.Endpoint;
 import io.stratagraph.query.plan.PlanNode.Expand;
+import io.stratagraph.query.plan.Plans;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,7 @@ final class ExpansionDraft {
     Bound bound;
 
     /** What later filters require of the edges. Snapshot isolation tests added edges against them. */
-    EdgeFilters laterFilters;
+    private EdgeFilters laterFilters;
 
     ExpansionDraft(Expand expand) {
         AdjacencyQuery query = expand.getQuery();
@@ -57,6 +58,15 @@ final class ExpansionDraft {
         includesTies = expand.includesTies();
         bound = expand.bound();
         laterFilters = expand.laterFilters();
+    }
+
+    /** An expansion of an inlined child plan gets further {@code steps} after it has been restricted. */
+    void setLaterSteps(List<PlanNode> steps) {
+        if (output == Output.EDGES) {
+            laterFilters = EdgeFilters.of(steps);
+        } else if (order != null || !filter.filters().isEmpty()) {
+            laterFilters = EdgeFilters.of(Plans.concatenate(List.of(new Endpoint(null)), steps));
+        }
     }
 
     void restrictLimit(long maxCount) {

@@ -8,7 +8,6 @@ import io.stratagraph.model.query.Disjunction;
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
-import io.stratagraph.query.plan.EdgeFilters;
 import io.stratagraph.query.plan.ElementFilter;
 import io.stratagraph.query.plan.KeyDemand;
 import io.stratagraph.query.plan.PathMode;
@@ -142,14 +141,15 @@ public final class PushdownRules {
 
     private Expand planExpansion(Expand expand, int next, boolean hasSingleInput) {
         ExpansionDraft draft = new ExpansionDraft(expand);
-        if (draft.output == Output.COUNT || draft.bound != null) {
+        if (draft.output == Output.COUNT) {
             return expand;
         }
-        if (draft.limit == AdjacencyQuery.NO_LIMIT) {
-            if (draft.output == Output.EDGES) {
-                draft.filter = takeFilters(next, draft.filter, false);
-                draft.laterFilters = EdgeFilters.of(plan.subList(next, plan.size()));
-            }
+        boolean isUnrestricted = draft.limit == AdjacencyQuery.NO_LIMIT && draft.bound == null;
+        if (isUnrestricted && draft.output == Output.EDGES) {
+            draft.filter = takeFilters(next, draft.filter, false);
+        }
+        draft.setLaterSteps(plan.subList(next, plan.size()));
+        if (isUnrestricted) {
             draft.neighbor = draft.neighbor == null ? takeNeighbor(draft, next) : draft.neighbor;
             planOrder(draft, next, hasSingleInput && expand.queries().size() == 1);
         }
