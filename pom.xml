@@ -36,6 +36,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <test.processorOptions>-XX:ActiveProcessorCount=4</test.processorOptions>
     <tinkerpop.version>3.8.1</tinkerpop.version>
     <!-- Records carry byte arrays as opaque payloads, wire formats use ordinals, and futures are completed by handlers. -->
     <errorprone.options>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF</errorprone.options>
@@ -271,7 +272,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>-Xmx3g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>-Xmx3g ${test.processorOptions} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <!-- Node processes that a test starts inherit java.class.path. -->
           <useManifestOnlyJar>false</useManifestOnlyJar>

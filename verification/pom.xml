@@ -10,7 +10,10 @@
   <description>Simulator, fault runner, history checker and tests on a running cluster.</description>
 
   <properties>
-    <largeForkCount>1</largeForkCount>
+    <!-- A local cluster derives its lanes, loops and threads from the launcher's core count, which is thus equal on every host. -->
+    <test.processorOptions>-XX:ActiveProcessorCount=32 -XX:ParallelGCThreads=4 -XX:CICompilerCount=3 -Dcluster.coresPerFork=${coresPerFork}</test.processorOptions>
+    <!-- 0 pins no fork. Maven's own JVM also opens a launcher session, so only the forks get the system property. -->
+    <coresPerFork>0</coresPerFork>
   </properties>
 
   <dependencyManagement>
@@ -69,6 +72,11 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-launcher</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
       <version>1.5.1</version>
@@ -92,14 +100,16 @@
             </configuration>
           </execution>
           <execution>
-            <!-- A loop that copies tens of MiB on an oversubscribed host is silent for longer than a read waits. -->
+            <!-- Nodes need the optimizing compiler for the largest inputs and the longest queries. -->
             <id>large-inputs</id>
             <goals>
               <goal>test</goal>
             </goals>
             <configuration>
               <groups>large</groups>
-              <forkCount>${largeForkCount}</forkCount>
+              <environmentVariables>
+                <STRATAGRAPH_NODE_JAVA_OPTIONS>-XX:ParallelGCThreads=4 -XX:CICompilerCount=2</STRATAGRAPH_NODE_JAVA_OPTIONS>
+              </environmentVariables>
             </configuration>
           </execution>
         </executions>

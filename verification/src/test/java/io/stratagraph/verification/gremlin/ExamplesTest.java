@@ -40,6 +40,7 @@ class ExamplesTest {
         assumeTrue(
                 Stream.of("haproxy", "node", "npm", "curl").allMatch(ExamplesTest::isInstalled),
                 "needs haproxy, node, npm and curl");
+        StockDriver.installAll();
         cluster = TestCluster.start(directory);
         cluster.applySchema(Files.readString(StockDriver.EXAMPLES.resolve("schema.yaml")));
         proxyPort = TestCluster.findFreeBasePort();

@@ -1,8 +1,12 @@
 package io.stratagraph.verification.gremlin;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -44,7 +48,7 @@ enum StockDriver {
                     classPath,
                     EXAMPLES.resolve("java").resolve(javaFile).toString()));
         } else {
-            command.addAll(List.of("node", installExample(javaScriptFile).toString()));
+            command.addAll(List.of("node", copyExample(javaScriptFile).toString()));
         }
         List.of(arguments).forEach(argument -> command.add(argument.toString()));
         Process example = new ProcessBuilder(command).redirectErrorStream(true).start();
@@ -54,23 +58,36 @@ enum StockDriver {
         return example;
     }
 
-    private Path installExample(String fileName) throws IOException, InterruptedException {
-        Path directory = Files.createDirectories(Path.of("target/javascript-driver-" + npmVersion));
-        for (String name : List.of("package.json", fileName)) {
-            Files.copy(
-                    EXAMPLES.resolve("javascript").resolve(name),
-                    directory.resolve(name),
-                    StandardCopyOption.REPLACE_EXISTING);
+    /** Downloads the JavaScript drivers. Call it in {@code @BeforeAll}, so that no test's timeout includes the download. */
+    static void installAll() throws IOException, InterruptedException {
+        // Test classes in other JVMs share the directories.
+        try (FileChannel lockFile = FileChannel.open(Path.of("target/javascript-drivers.lock"), CREATE, WRITE);
+                FileLock _ = lockFile.lock()) {
+            for (StockDriver driver : values()) {
+                if (driver.npmVersion != null) {
+                    driver.installPackage();
+                }
+            }
         }
+    }
+
+    private void installPackage() throws IOException, InterruptedException {
+        Path directory = copyExample("package.json").getParent();
         if (!Files.exists(directory.resolve("node_modules/gremlin"))) {
-            Process npm = new ProcessBuilder(
+            readOutput(new ProcessBuilder(
                             "npm", "install", "--no-save", "--no-audit", "--ignore-scripts", "gremlin@" + npmVersion)
                     .directory(directory.toFile())
                     .redirectErrorStream(true)
-                    .start();
-            readOutput(npm);
+                    .start());
         }
-        return directory.resolve(fileName);
+    }
+
+    private Path copyExample(String fileName) throws IOException {
+        Path directory = Files.createDirectories(Path.of("target/javascript-driver-" + npmVersion));
+        return Files.copy(
+                EXAMPLES.resolve("javascript").resolve(fileName),
+                directory.resolve(fileName),
+                StandardCopyOption.REPLACE_EXISTING);
     }
 
     /** Returns the rest of the output of {@code process}, and asserts that it succeeds. */

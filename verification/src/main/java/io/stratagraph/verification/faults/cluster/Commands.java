@@ -26,7 +26,9 @@ public final class Commands {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow"));
+                "--sun-misc-unsafe-memory-access=allow",
+                // A launcher sizes its nodes by this count, which the tests fix.
+                "-XX:ActiveProcessorCount=" + Runtime.getRuntime().availableProcessors()));
         command.addAll(javaOptions);
         command.add("io.stratagraph.cli.Main");
         command.addAll(arguments);
