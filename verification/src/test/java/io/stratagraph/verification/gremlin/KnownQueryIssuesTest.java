@@ -75,17 +75,6 @@ class KnownQueryIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void mergesTheSameSacksAfterALoopWhetherOrNotItsEmitConditionHasAnEffect() throws Exception {
-        http.query("g.addV().property(id, 'payer').addV().property(id, 'payee')"
-                + ".addE('paid').from(V('payer')).to(V('payee'))".repeat(2));
-        String query =
-                "g.withSack(1, sum).V('payer', 'payee').both().barrier().repeat(out()).emit(%s).times(2).barrier().sack()";
-
-        assertThat(http.query(query.formatted("coin(1.0)"))).isEqualTo(http.query(query.formatted("identity()")));
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void returnsDistinctPropertyIdsIfVertexIdAndKeyAreSwapped() throws Exception {
         http.query("g.addV().property(id, 'EUR').property('USD', 1).addV().property(id, 'USD').property('EUR', 2)");
 
