@@ -11,3 +11,4 @@
 - **Cost:** One more test per row and per edge. A condition without such terms takes [one per pair](conditions-before-dedup-quadratic.md).
 - **Test:** `QuerySemanticsTest.failsForAnInvalidOperandOfARowThatReachesNoNewEdge`, and `failsForAnErrorOfOnePairBeforeDedup`, whose seven conditions
   all returned a count before. `ExecutorWorkTest.failsForAnErrorOfOnePairAtALargeHub` has errors after 200,000 pairs.
+- **Undone in 0.4.0,** with these tests, because that cost [timed out at a hub](conditions-before-dedup-quadratic.md).

@@ -13,14 +13,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs {@link ExpandDistinct}. The first row with a {@link RowKey} reads its list, and each later one tests only the items
  * that have not passed yet. With a threshold condition and k rows in random order, an item is tested about ln k times.
  *
- * <p>Where {@link PairCondition} cannot rule out an error, passed items are tested again. That takes time for each pair.
+ * <p>A pair of a row and an item that has passed cannot add a result, so it is not tested, and an error of it is not reported.
  */
 final class DistinctExpandStep implements WindowOperator.Step {
     /** Forgetting the remainders only repeats results. */
@@ -33,16 +32,9 @@ final class DistinctExpandStep implements WindowOperator.Step {
         UNKNOWN
     }
 
-    /** An item that has passed, and that later rows test only to find an error. */
-    private record UnsafeItem(Object item) {}
-
-    /** The items of one list that no row with its key has passed, and the {@link UnsafeItem}s. */
+    /** The items of one list that no row with its key has passed. */
     private static final class Remainder {
         List<Object> items = List.of();
-
-        /** One item that has passed and {@linkplain Expansion#needsRetests needs no retests}. Later rows test it in place of all such items. */
-        @Nullable
-        Object passedItem;
 
         /** False until the whole list has been tested, and afterwards if an item did not fit into the memory limit. */
         boolean isComplete;
@@ -56,8 +48,6 @@ final class DistinctExpandStep implements WindowOperator.Step {
     /** By index of the condition; null for a step label. */
     private final @Nullable Expression[] filters;
 
-    private final @Nullable PairCondition[] pairConditions;
-
     private final Map<RowKey, Remainder> remainders = new HashMap<>();
     private long retainedBytes;
     private boolean hasUnknownVerdict;
@@ -67,11 +57,9 @@ final class DistinctExpandStep implements WindowOperator.Step {
         this.node = node;
         this.conditions = node.conditions().toArray(new PlanNode[0]);
         this.filters = new Expression[conditions.length];
-        this.pairConditions = new PairCondition[conditions.length];
         boolean isCompiled = true;
         for (int index = 0; index < conditions.length; index++) {
             filters[index] = ScalarPlans.tryCompile(scope, List.of(conditions[index]));
-            pairConditions[index] = filters[index] == null ? null : new PairCondition(scope, conditions[index]);
             isCompiled &= filters[index] != null || conditions[index] instanceof Label;
         }
         this.mayEvaluate = isCompiled;
@@ -129,20 +117,6 @@ final class DistinctExpandStep implements WindowOperator.Step {
             return Verdict.UNKNOWN;
         }
         return Verdict.PASSES;
-    }
-
-    /** Returns whether {@code test} holds for each condition and the path that it sees. */
-    private boolean testSafety(
-            Object item, @Nullable PathNode itemPath, BiPredicate<PairCondition, @Nullable PathNode> test) {
-        PathNode path = itemPath;
-        for (int index = 0; index < conditions.length; index++) {
-            if (conditions[index] instanceof Label label) {
-                path = Objects.requireNonNull(path).addLabels(item, label.labels());
-            } else if (!test.test(Objects.requireNonNull(pairConditions[index]), path)) {
-                return false;
-            }
-        }
-        return true;
     }
 
     private final class Expansion implements Operator {
@@ -217,29 +191,12 @@ final class DistinctExpandStep implements WindowOperator.Step {
                 finishRow();
             } else if (readingRows.get(row)) {
                 return advanceList(demand, remainder, output);
-            } else if (remainder.isComplete && testedCount == 0 && needsWholeList(remainder)) {
-                // An incomplete remainder makes the row test its whole list.
-                rowRemainders[row] = new Remainder();
             } else if (remainder.isComplete) {
                 advanceRemainder(remainder, output);
             } else {
                 rereadIncompleteLists();
             }
             return true;
-        }
-
-        private boolean needsWholeList(Remainder remainder) {
-            Object item = remainder.passedItem;
-            return item != null
-                    && !testSafety(
-                            item,
-                            extendPath(item),
-                            (condition, path) -> condition.isSafeRow(item, path, window.getSack(row)));
-        }
-
-        private boolean needsRetests(Object item) {
-            return !testSafety(
-                    item, extendPath(item), (condition, path) -> condition.isSafeItem(item, path, window.getSack(row)));
         }
 
         /** Makes each further row without a complete remainder read its own list, in one batch. */
@@ -265,15 +222,8 @@ final class DistinctExpandStep implements WindowOperator.Step {
             }
             for (; itemIndex < items.size() && items.getInvocation(itemIndex) <= row && !output.isFull(); itemIndex++) {
                 Object item = Objects.requireNonNull(items.getValue(itemIndex));
-                if (items.getInvocation(itemIndex) != row) {
-                    continue;
-                }
-                if (emitItem(item, output) != Verdict.PASSES) {
-                    retainItem(remainder, item, false);
-                } else if (needsRetests(item)) {
-                    retainItem(remainder, item, true);
-                } else {
-                    remainder.passedItem = item;
+                if (items.getInvocation(itemIndex) == row && emitItem(item, output) != Verdict.PASSES) {
+                    retainItem(remainder, item);
                 }
             }
             if (itemIndex < items.size() ? items.getInvocation(itemIndex) > row : lists == null) {
@@ -283,11 +233,11 @@ final class DistinctExpandStep implements WindowOperator.Step {
             return true;
         }
 
-        private void retainItem(Remainder remainder, Object item, boolean hasPassed) {
+        private void retainItem(Remainder remainder, Object item) {
             hasDroppedItem |= retainedBytes > MAX_RETAINED_BYTES;
             if (!hasDroppedItem && !remainder.isComplete) {
                 remainder.items = remainder.items.isEmpty() ? new ArrayList<>() : remainder.items;
-                remainder.items.add(hasPassed ? new UnsafeItem(item) : item);
+                remainder.items.add(item);
                 changeMemory(Values.estimateBytes(item));
             }
         }
@@ -297,22 +247,13 @@ final class DistinctExpandStep implements WindowOperator.Step {
             int end = Math.min(remaining.size(), testedCount + TraverserBatch.MAX_SIZE - output.size());
             for (; testedCount < end; testedCount++) {
                 Object item = remaining.get(testedCount);
-                if (item instanceof UnsafeItem(Object unsafeItem)) {
-                    retestItem(unsafeItem, output);
-                    remaining.set(keptCount++, item);
-                } else if (emitItem(item, output) != Verdict.PASSES) {
-                    remaining.set(keptCount++, item);
-                } else if (needsRetests(item)) {
-                    remaining.set(keptCount++, new UnsafeItem(item));
-                } else {
+                if (emitItem(item, output) == Verdict.PASSES) {
                     changeMemory(-Values.estimateBytes(item));
-                    remainder.passedItem = item;
+                } else {
+                    remaining.set(keptCount++, item);
                 }
             }
             if (testedCount == remaining.size()) {
-                if (remainder.passedItem != null) {
-                    retestItem(remainder.passedItem, output);
-                }
                 if (keptCount < testedCount) {
                     remaining.subList(keptCount, testedCount).clear();
                 }
@@ -320,29 +261,17 @@ final class DistinctExpandStep implements WindowOperator.Step {
             }
         }
 
-        /** Emits {@code item}, which has passed before, only if the steps after this one may fail for it. */
-        private void retestItem(Object item, TraverserBatch output) {
-            scope.context.recordWork(1);
-            if (testItem(item, extendPath(item), window.getSack(row)) == Verdict.UNKNOWN) {
-                emitItem(item, output);
-            }
-        }
-
         /** Moves the current row to {@code item}, unless that fails a condition. */
         private Verdict emitItem(Object item, TraverserBatch output) {
             scope.context.recordWork(1);
-            PathNode path = extendPath(item);
+            PathNode rowPath = window.getPath(row);
+            PathNode path = rowPath == null ? null : rowPath.moveTo(item);
             Verdict verdict = testItem(item, path, window.getSack(row));
             hasUnknownVerdict |= verdict == Verdict.UNKNOWN;
             if (verdict != Verdict.FAILS) {
                 output.addRow(item, window.getInvocation(row), window.getBulk(row), path, window.getSack(row));
             }
             return verdict;
-        }
-
-        private @Nullable PathNode extendPath(Object item) {
-            PathNode rowPath = window.getPath(row);
-            return rowPath == null ? null : rowPath.moveTo(item);
         }
 
         private void finishRow() {

@@ -206,7 +206,7 @@ class QuerySemanticsTest {
     }
 
     @Test
-    void failsForAnInvalidOperandOfARowThatReachesNoNewEdge() {
+    void failsForAnInvalidOperandUnlessItsRowReachesNoNewEdge() {
         runScript(client, CREATE_GRAPH);
         runScript(
                 client,
@@ -215,13 +215,14 @@ class QuerySemanticsTest {
                 ".V('a1','a4').outE('paid').as('previous').repeat(inV().outE().where(math('_ - previous').by('amount').is(0)).as('previous')).emit().dedup().count()";
 
         assertThat(runScript(client, "g" + steps + ".explain()")).contains("ExpandDistinct");
+        assertThat(runScript(client, "g" + steps)).isEqualTo("[1]");
         for (String source : SOURCES) {
-            assertThatThrownBy(() -> runScript(client, source + steps))
+            assertThatThrownBy(() -> runScript(client, source + steps.replace("'a1','a4'", "'a4','a1'")))
                     .hasMessageContaining("must resolve to a Number");
         }
     }
 
-    /** Every edge of the hub has passed before the pair with the error is reached. */
+    /** Every edge of the hub has passed before the pair with the error is reached, unless that is the only pair of its edge. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             where(math('1 / (_ - previous)').by('amount').is(neq(0)))                                            | by zero
@@ -232,7 +233,7 @@ class QuerySemanticsTest {
             or(where(neq('previous')).by('amount'), math('1 / (previous - 20)').by('amount'))                    | by zero
             where(neq('previous').or(within('previous'))).by('amount')                                           | INVALID_REQUEST
             """)
-    void failsForAnErrorOfOnePairBeforeDedup(String condition, String expectedMessage) {
+    void failsForAnErrorOfOnePairUnlessDedupDiscardsIt(String condition, String expectedMessage) {
         runScript(client, """
                 g.V().drop().iterate();
                 g.addV().property(id,'buyer').addV().property(id,'hub').addV().property(id,'seller').iterate();
@@ -243,8 +244,10 @@ class QuerySemanticsTest {
                         .formatted(condition);
 
         assertThat(runScript(client, "g" + steps + ".explain()")).contains("ExpandDistinct");
+        assertThat(runScript(client, "g" + steps)).isEqualTo("[3]");
+        String failingPairOnly = steps.replace("outE('paid')", "outE('paid').has('amount',20)");
         for (String source : SOURCES) {
-            assertThatThrownBy(() -> runScript(client, source + steps))
+            assertThatThrownBy(() -> runScript(client, source + failingPairOnly))
                     .as(source)
                     .hasMessageContaining(expectedMessage);
         }

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Counts the reads of the executor on a graph in which vertices 0 and 1 each pay all others, over many pages. */
 @Tag("slow")
@@ -146,9 +145,11 @@ class ExecutorWorkTest {
                 "as('q').filter(math('q - p').by('time').is(gt(0)).math('_ / 1000').is(lt(900)))",
                 "filter(project('d').by(math('_ - p').by('time')).select('d').is(gt(0)))",
                 "filter(project('a', 'b').by('time').by(select('p').values('time')).where('a', gt('b')).select('a'))",
-                "as('q').filter(math('q - p').by('time').math('abs(_)').is(gt(0)))"
+                "as('q').filter(math('q - p').by('time').math('abs(_)').is(gt(0)))",
+                "or(where(gt('p')).by('time'), select('p').math('1 / (_ - _)').by('time'))",
+                "as('q').filter(math('(q - p) / (q + p)').by('time').is(gt(0)))"
             })
-    void boundsTheSearchForErrorsBeforeDedup(String condition) {
+    void boundsTheTestsOfAConditionBeforeDedup(String condition) {
         ScriptRunner hub = createHub(3_000);
 
         Outcome outcome = countDistinctEdges(hub, condition);
@@ -157,9 +158,8 @@ class ExecutorWorkTest {
         assertThat(hub.request.getWorkUnits()).isLessThan(500_000);
     }
 
-    /** A known issue: each of the 640,000 pairs of edges is tested. */
+    /** The hub has 640,000 pairs of edges. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void boundsTheSearchForErrorsOfADivisorThatDependsOnBothEdges() {
         ScriptRunner hub = createHub(800);
 
@@ -181,23 +181,7 @@ class ExecutorWorkTest {
         return hub.runScript("g.V(1).in().dedup().outE().as('p').inV().outE().%s.dedup().count()".formatted(condition));
     }
 
-    /** Only a test of each of the 160,000 pairs shows that these conditions do not fail. */
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "or(where(gt('p')).by('time'), select('p').math('1 / (_ - _)').by('time'))",
-                "as('q').filter(math('(q - p) / (q + p)').by('time').is(gt(0)))"
-            })
-    void testsEachPairOnceIfAConditionMayFail(String condition) {
-        ScriptRunner hub = createHub(400);
-
-        Outcome outcome = countDistinctEdges(hub, condition);
-
-        assertThat(outcome.results()).containsExactly(400L);
-        assertThat(hub.request.getWorkUnits()).isLessThan(10 * 160_000);
-    }
-
-    /** The first 200 rows have 200,000 pairs. The next has the time of an outgoing edge, so the fallback divides by zero. */
+    /** The first row has the time of an outgoing edge, which no row has passed yet, so the condition divides by zero. */
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -212,7 +196,7 @@ class ExecutorWorkTest {
                 "or(where(neq('p')).by('time'), math('1 / (_ - 700)').by('time'))",
                 "not(math('_ / (p - 700)').by(values('time').is(300)).by('time').is(0))"
             })
-    void failsForAnErrorOfOnePairAtALargeHub(String condition) {
+    void failsForAnErrorOfAPairThatCanAddAResult(String condition) {
         ScriptRunner hub = new ScriptRunner(4);
         hub.commitWrites(transaction -> {
             LongStream.range(0, 200).forEach(time -> transaction.addEdge(ScriptRunner.createEdge(0, 1, time)));
@@ -221,7 +205,7 @@ class ExecutorWorkTest {
         });
 
         assertThatThrownBy(() -> hub.runScript(
-                        "g.V(1).in().dedup().order().by(id).outE().as('p').inV().outE().%s.dedup().count()"
+                        "g.V(1).in().dedup().order().by(id, desc).outE().as('p').inV().outE().%s.dedup().count()"
                                 .formatted(condition)))
                 .hasMessageContaining("by zero");
     }

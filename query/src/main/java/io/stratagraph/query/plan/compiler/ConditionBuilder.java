@@ -19,7 +19,6 @@ import io.stratagraph.query.plan.PlanNode.Label;
 import io.stratagraph.query.plan.PlanNode.Select;
 import io.stratagraph.query.plan.PlanNode.Where;
 import io.stratagraph.query.plan.rewrite.PlanUsage;
-import io.stratagraph.query.plan.value.Combiner;
 import io.stratagraph.query.plan.value.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -243,18 +242,7 @@ final class ConditionBuilder {
                 predicate instanceof CanonicalPredicate && (Object) predicate.getBiPredicate() instanceof Compare found
                         ? found
                         : null;
-        // A connective decides per pair of values whether a membership test, which casts its operand, runs.
-        boolean mayFail = predicate instanceof ConnectiveP && testsMembership(predicate);
-        builder.nodes.add(new Where(operands, mayFail ? (Combiner.Fallible) test::test : test::test, comparison));
-    }
-
-    private static boolean testsMembership(P<?> predicate) {
-        return switch (predicate) {
-            case ConnectiveP<?> connective ->
-                connective.getPredicates().stream().anyMatch(ConditionBuilder::testsMembership);
-            case NotP<?> negation -> testsMembership(negation.negate());
-            default -> (Object) predicate.getBiPredicate() instanceof Contains;
-        };
+        builder.nodes.add(new Where(operands, test::test, comparison));
     }
 
     /** Adds one operand per step label of {@code predicate}, and returns its test on the values of all operands. */

@@ -9,7 +9,6 @@ import io.stratagraph.query.plan.value.EvaluationException;
 import io.stratagraph.query.plan.value.Values;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,8 +43,6 @@ final class MathExpression implements Combiner {
             "abs", "signum", "ceil", "floor", "sqrt", "cbrt", "exp", "log", "log2", "log10", "sin", "cos", "tan",
             "asin", "acos", "atan", "sinh", "cosh", "tanh");
 
-    private static final Set<String> DIVISIONS = Set.of("/", "%");
-
     private static final Cache<String, MathExpression> CACHE = Caffeine.newBuilder()
             .maximumSize(MAX_CACHED_COUNT)
             .executor(Runnable::run)
@@ -57,9 +54,6 @@ final class MathExpression implements Combiner {
     private final List<String> variables;
     private final Term root;
 
-    /** The largest number of variables in one divisor. */
-    private final int divisorVariableCount;
-
     private MathExpression(String text) {
         variables = IDENTIFIER
                 .matcher(text)
@@ -70,11 +64,9 @@ final class MathExpression implements Combiner {
                 .toList();
         Deque<Term> stack = new ArrayDeque<>();
         try {
-            Token[] tokens = ShuntingYard.convertToRPN(text, Map.of(), Map.of(), Set.copyOf(variables), false);
-            for (Token token : tokens) {
+            for (Token token : ShuntingYard.convertToRPN(text, Map.of(), Map.of(), Set.copyOf(variables), false)) {
                 stack.push(createTerm(token, stack));
             }
-            divisorVariableCount = countDivisorVariables(tokens);
         } catch (RuntimeException e) {
             throw new UnsupportedStepException("the expression is malformed");
         }
@@ -106,41 +98,6 @@ final class MathExpression implements Combiner {
             }
         }
         return root.applyAsDouble(operands);
-    }
-
-    @Override
-    public boolean mayFailForCombination() {
-        return divisorVariableCount > 1;
-    }
-
-    @Override
-    public boolean mayFailForNumbers() {
-        return divisorVariableCount > 0;
-    }
-
-    /** {@code tokens} are in postfix order, so a divisor ends directly before its operator. */
-    private static int countDivisorVariables(Token[] tokens) {
-        int maxCount = 0;
-        for (int end = 0; end < tokens.length; end++) {
-            if (tokens[end] instanceof OperatorToken token
-                    && DIVISIONS.contains(token.getOperator().getSymbol())) {
-                Set<String> names = new HashSet<>();
-                for (int index = end - 1, missingCount = 1; missingCount > 0; index--) {
-                    missingCount += countArguments(tokens[index]) - 1;
-                    if (tokens[index] instanceof VariableToken variable) {
-                        names.add(variable.getName());
-                    }
-                }
-                maxCount = Math.max(maxCount, names.size());
-            }
-        }
-        return maxCount;
-    }
-
-    private static int countArguments(Token token) {
-        return token instanceof OperatorToken operation
-                ? operation.getOperator().getNumOperands()
-                : token instanceof FunctionToken ? 1 : 0;
     }
 
     /** Removes the arguments of {@code token} from {@code stack}. */
