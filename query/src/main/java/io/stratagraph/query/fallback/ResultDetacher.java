@@ -43,7 +43,7 @@ final class ResultDetacher {
     List<@Nullable Object> detachAll(List<@Nullable Object> results) {
         List<StoredVertex> vertices = new ArrayList<>();
         collectVertices(results, vertices, 0);
-        graph.formCohort(vertices);
+        graph.formPrefetchGroup(vertices);
         List<@Nullable Object> detached = new ArrayList<>(results.size());
         detachItems(results, detached);
         return detached;

@@ -13,7 +13,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.util.AbstractStep;
 import org.apache.tinkerpop.gremlin.process.traversal.util.FastNoSuchElementException;
 
 /**
- * Buffers the traversers that passed a filter or a sort, in order, and makes their vertices one cohort. The next step
+ * Buffers the traversers that passed a filter or a sort, in order, and makes their vertices one prefetch group. The next step
  * then reads ahead for exactly those, and not for the ones that were discarded.
  *
  * <p>Filling stops once it has caused a second read, so that a later {@code limit()} still ends the work early.
@@ -22,15 +22,15 @@ final class FrontierStep<S> extends AbstractStep<S, S> {
     private static final int MAX_BUFFERED_TRAVERSERS = 8_192;
 
     private final TransactionGraph graph;
-    /** Fewer vertices than this keep their cohorts, because other frontiers will follow this one. */
-    private final int minCohortSize;
+    /** Fewer vertices than this keep their prefetch groups, because other frontiers will follow this one. */
+    private final int minPrefetchGroupSize;
 
     private Queue<Traverser.Admin<S>> buffer = new ArrayDeque<>();
 
-    FrontierStep(Traversal.Admin<?, ?> traversal, TransactionGraph graph, int minCohortSize) {
+    FrontierStep(Traversal.Admin<?, ?> traversal, TransactionGraph graph, int minPrefetchGroupSize) {
         super(traversal);
         this.graph = graph;
-        this.minCohortSize = minCohortSize;
+        this.minPrefetchGroupSize = minPrefetchGroupSize;
     }
 
     @Override
@@ -60,8 +60,8 @@ final class FrontierStep<S> extends AbstractStep<S, S> {
                 vertices.add(edge.inVertex());
             }
         }
-        if (vertices.size() >= minCohortSize) {
-            graph.formCohort(vertices);
+        if (vertices.size() >= minPrefetchGroupSize) {
+            graph.formPrefetchGroup(vertices);
         }
     }
 

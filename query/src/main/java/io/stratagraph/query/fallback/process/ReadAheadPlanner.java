@@ -15,10 +15,10 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.map.NoOpBarrierStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.PropertiesStep;
 import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalHelper;
 
-/** Forms the cohorts that reads alone do not: of the ids that a query names, and of the survivors of filters. */
+/** Forms the prefetch groups that reads alone do not: of the ids that a query names, and of the survivors of filters. */
 final class ReadAheadPlanner {
-    /** A loop runs its starts one at a time, so a small level of it is not worth a cohort of its own. */
-    private static final int MIN_LOOP_COHORT_SIZE = 32;
+    /** A loop runs its starts one at a time, so a small level of it is not worth a prefetch group of its own. */
+    private static final int MIN_LOOP_PREFETCH_GROUP_SIZE = 32;
 
     private final Traversal.Admin<?, ?> root;
     private final TransactionGraph graph;
@@ -45,22 +45,22 @@ final class ReadAheadPlanner {
         literals.inspectStep(step);
     }
 
-    private void insertFrontierSteps(Traversal.Admin<?, ?> traversal, int minCohortSize) {
-        // Whether steps since the last read may have discarded or reordered the members of its cohort.
+    private void insertFrontierSteps(Traversal.Admin<?, ?> traversal, int minPrefetchGroupSize) {
+        // Whether steps since the last read may have discarded or reordered the members of its prefetch group.
         boolean diverged = !traversal.isRoot();
         for (int index = 0; index < traversal.getSteps().size(); index++) {
             Step<?, ?> step = traversal.getSteps().get(index);
             if (diverged && readsVertices(step)) {
-                traversal.addStep(index++, new FrontierStep<>(traversal, graph, minCohortSize));
+                traversal.addStep(index++, new FrontierStep<>(traversal, graph, minPrefetchGroupSize));
                 diverged = false;
             }
             if (step instanceof RepeatStep<?> loop && loop.getRepeatTraversal() != null) {
-                insertFrontierSteps(loop.getRepeatTraversal(), MIN_LOOP_COHORT_SIZE);
+                insertFrontierSteps(loop.getRepeatTraversal(), MIN_LOOP_PREFETCH_GROUP_SIZE);
             }
             if (step instanceof AdjacencyStep || step instanceof SearchStep) {
                 diverged = false;
             } else {
-                diverged |= !keepsCohort(step);
+                diverged |= !keepsPrefetchGroup(step);
             }
         }
     }
@@ -76,7 +76,7 @@ final class ReadAheadPlanner {
                                 && parent.getLocalChildren().isEmpty()));
     }
 
-    private static boolean keepsCohort(Step<?, ?> step) {
+    private static boolean keepsPrefetchGroup(Step<?, ?> step) {
         return step instanceof NoOpBarrierStep || step instanceof EdgeVertexStep || step instanceof EdgeOtherVertexStep;
     }
 }

@@ -72,19 +72,19 @@ final class AdjacencyCache {
     Iterator<? extends Element> getAdjacent(StoredVertex vertex, AdjacencyQuery query, AdjacencyRequest request) {
         CachedPage<?> firstPage = (CachedPage<?>) getResult(vertex, query, request);
         if (query.output() == AdjacencyQuery.Output.NEIGHBORS) {
-            Iterator<StoredVertex> neighbors = firstPage.iterate(
-                    (id, cohort, index) -> elements.getVertex((ElementId) id).joinCohort(cohort, index));
+            Iterator<StoredVertex> neighbors = firstPage.iterate((id, prefetchGroup, index) ->
+                    elements.getVertex((ElementId) id).joinPrefetchGroup(prefetchGroup, index));
             // As on TinkerGraph and the executor, a neighbor that is dropped from now on stays in the list.
             int droppedCount = graph.getDroppedVertexCount();
             return droppedCount == 0
                     ? neighbors
                     : IteratorUtils.filter(neighbors, neighbor -> neighbor.getDropIndex() >= droppedCount);
         }
-        Iterator<StoredEdge> edges = firstPage.iterate((record, cohort, index) -> {
+        Iterator<StoredEdge> edges = firstPage.iterate((record, prefetchGroup, index) -> {
             StoredEdge edge = elements.getEdge((EdgeRecord) record);
             edge.markReadRegistered();
             StoredVertex neighbor =
-                    elements.getVertex(getNeighbor(record, query)).joinCohort(cohort, index);
+                    elements.getVertex(getNeighbor(record, query)).joinPrefetchGroup(prefetchGroup, index);
             edge.setEndpoints(query.direction(), vertex, neighbor);
             return edge;
         });
@@ -127,18 +127,18 @@ final class AdjacencyCache {
         List<List<?>> lists = bridge.read(reader -> Futures.collectAll(pairs.stream()
                 .map(pair -> readResults(reader, List.of(pair.outVertex()), pair.toQuery()))
                 .toList()));
-        Cohort cohort = new Cohort();
+        PrefetchGroup prefetchGroup = new PrefetchGroup();
         for (int index = 0; index < pairs.size(); index++) {
             putResult(
                     pairs.get(index).toQuery(),
                     pairs.get(index).outVertex(),
                     lists.get(index).getFirst(),
-                    cohort);
+                    prefetchGroup);
         }
     }
 
-    /** Caches {@code result}, a count or a page whose vertices then join {@code cohort}. */
-    private void putResult(AdjacencyQuery query, ElementId vertex, Object result, Cohort cohort) {
+    /** Caches {@code result}, a count or a page whose vertices then join {@code prefetch group}. */
+    private void putResult(AdjacencyQuery query, ElementId vertex, Object result, PrefetchGroup prefetchGroup) {
         Object cached = result;
         if (result instanceof Page<?> page) {
             cachedItemCount += page.items().size();
@@ -147,7 +147,7 @@ final class AdjacencyCache {
                     page,
                     (members, item) -> members.add(getNeighbor(item, query)),
                     this::tryReserveLaterItems,
-                    cohort);
+                    prefetchGroup);
         }
         QueryResults results = resultsByQuery.computeIfAbsent(query, _ -> new QueryResults());
         results.byVertex.put(vertex, cached);
@@ -178,7 +178,7 @@ final class AdjacencyCache {
         ElementId id = vertex.getId();
         QueryResults results = resultsByQuery.get(query);
         Object cached = results == null ? null : results.byVertex.get(id);
-        Object result = cached != null ? cached : loadWithCohort(vertex, query, request);
+        Object result = cached != null ? cached : loadWithPrefetchGroup(vertex, query, request);
         if (!bridge.isReadOnly()) {
             boolean isEmpty = result instanceof CachedPage<?> firstPage ? firstPage.isEmpty() : result.equals(0L);
             @SuppressWarnings("unchecked")
@@ -191,8 +191,8 @@ final class AdjacencyCache {
         return result;
     }
 
-    /** Reads all directions of {@code request} together: separate cohorts would double in number with each hop. */
-    private Object loadWithCohort(StoredVertex missed, AdjacencyQuery missedQuery, AdjacencyRequest request) {
+    /** Reads all directions of {@code request} together: separate prefetch groups would double in number with each hop. */
+    private Object loadWithPrefetchGroup(StoredVertex missed, AdjacencyQuery missedQuery, AdjacencyRequest request) {
         if (cachedItemCount > MAX_CACHED_ITEMS) {
             clear();
         }
@@ -207,10 +207,10 @@ final class AdjacencyCache {
         List<AdjacencyQuery> queries = request.queries();
         List<List<?>> lists = bridge.read(reader -> Futures.collectAll(
                 queries.stream().map(query -> readResults(reader, ids, query)).toList()));
-        Cohort cohort = new Cohort();
+        PrefetchGroup prefetchGroup = new PrefetchGroup();
         for (int index = 0; index < ids.size(); index++) {
             for (int half = 0; half < queries.size(); half++) {
-                putResult(queries.get(half), ids.get(index), lists.get(half).get(index), cohort);
+                putResult(queries.get(half), ids.get(index), lists.get(half).get(index), prefetchGroup);
             }
         }
         return Objects.requireNonNull(results.byVertex.get(missed.getId()));

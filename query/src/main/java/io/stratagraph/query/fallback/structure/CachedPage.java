@@ -16,48 +16,48 @@ import org.jspecify.annotations.Nullable;
  * iterator reads the rest for itself, so that a supernode's list is never held whole.
  */
 final class CachedPage<T> {
-    /** Converts an item, whose vertex is at {@code index} in {@code cohort}. */
+    /** Converts an item, whose vertex is at {@code index} in {@code prefetch group}. */
     interface ItemMapper<T, R> {
-        R map(T item, Cohort cohort, int index);
+        R map(T item, PrefetchGroup prefetchGroup, int index);
     }
 
     private final TransactionGraph graph;
     private final Page<T> page;
-    private final BiConsumer<Cohort, T> addMembers;
+    private final BiConsumer<PrefetchGroup, T> addMembers;
     private final IntPredicate tryReserveItems;
-    private final Cohort cohort;
+    private final PrefetchGroup prefetchGroup;
     private final int firstIndex;
     private final int membersPerItem;
     private final long byteCount;
     private @Nullable CachedPage<T> successor;
 
     /**
-     * Wraps {@code page}, whose vertices {@code addMembers} appends to {@code cohort}.
+     * Wraps {@code page}, whose vertices {@code addMembers} appends to {@code prefetch group}.
      *
      * @param tryReserveItems returns whether a later page with that many items may be kept
      */
     CachedPage(
             TransactionGraph graph,
             Page<T> page,
-            BiConsumer<Cohort, T> addMembers,
+            BiConsumer<PrefetchGroup, T> addMembers,
             IntPredicate tryReserveItems,
-            Cohort cohort) {
+            PrefetchGroup prefetchGroup) {
         this.tryReserveItems = tryReserveItems;
         this.graph = graph;
         this.page = page;
         this.addMembers = addMembers;
-        this.cohort = cohort;
-        this.firstIndex = cohort.size();
+        this.prefetchGroup = prefetchGroup;
+        this.firstIndex = prefetchGroup.size();
         graph.getBudget().charge(page.items().size());
         this.byteCount = graph.getBudget().chargeRecords(page.items());
-        page.items().forEach(item -> addMembers.accept(cohort, item));
+        page.items().forEach(item -> addMembers.accept(prefetchGroup, item));
         this.membersPerItem =
-                (cohort.size() - firstIndex) / Math.max(1, page.items().size());
+                (prefetchGroup.size() - firstIndex) / Math.max(1, page.items().size());
     }
 
     /** Wraps a page that is iterated once. */
-    static <T> CachedPage<T> create(TransactionGraph graph, Page<T> page, BiConsumer<Cohort, T> addMembers) {
-        return new CachedPage<>(graph, page, addMembers, _ -> false, new Cohort());
+    static <T> CachedPage<T> create(TransactionGraph graph, Page<T> page, BiConsumer<PrefetchGroup, T> addMembers) {
+        return new CachedPage<>(graph, page, addMembers, _ -> false, new PrefetchGroup());
     }
 
     List<T> getItems() {
@@ -83,7 +83,7 @@ final class CachedPage<T> {
             if (!tryReserveItems.test(next.items().size())) {
                 return create(graph, next, addMembers);
             }
-            successor = new CachedPage<>(graph, next, addMembers, tryReserveItems, new Cohort());
+            successor = new CachedPage<>(graph, next, addMembers, tryReserveItems, new PrefetchGroup());
         }
         return successor;
     }
@@ -118,7 +118,7 @@ final class CachedPage<T> {
                 onPage.accept(current.byteCount);
             }
             T item = current.page.items().get(index);
-            return mapper.map(item, current.cohort, current.firstIndex + current.membersPerItem * index++);
+            return mapper.map(item, current.prefetchGroup, current.firstIndex + current.membersPerItem * index++);
         }
     }
 }

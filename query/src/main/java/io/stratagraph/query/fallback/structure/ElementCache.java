@@ -87,8 +87,8 @@ final class ElementCache {
         loadedBytes += byteCount;
     }
 
-    /** Loads {@code missed}, and the members of its cohort that are not loaded. */
-    void loadWithCohort(StoredVertex missed) {
+    /** Loads {@code missed}, and the members of its prefetch group that are not loaded. */
+    void loadWithPrefetchGroup(StoredVertex missed) {
         // A batch loads the current objects, while a barrier may still hold ones from before the cache was cleared.
         StoredVertex current = vertices.get(missed.getId());
         if (current != null && current.isLoaded() && bridge.isReadOnly()) {

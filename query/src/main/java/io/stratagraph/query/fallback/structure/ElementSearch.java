@@ -64,7 +64,7 @@ public final class ElementSearch {
             }
         }
         if (candidates.size() > 1) {
-            graph.formCohort(candidates);
+            graph.formPrefetchGroup(candidates);
         }
         return IteratorUtils.map(IteratorUtils.filter(candidates.iterator(), StoredVertex::exists), vertex -> vertex);
     }
@@ -173,10 +173,11 @@ public final class ElementSearch {
     }
 
     private Iterator<Vertex> iterateVertices(Page<VertexRecord> first) {
-        Iterator<StoredVertex> vertices = CachedPage.create(graph, first, (cohort, hit) -> cohort.add(hit.id()))
+        Iterator<StoredVertex> vertices = CachedPage.create(
+                        graph, first, (prefetchGroup, hit) -> prefetchGroup.add(hit.id()))
                 .iterate(
-                        (record, cohort, index) -> {
-                            StoredVertex vertex = elements.addHit(record).joinCohort(cohort, index);
+                        (record, prefetchGroup, index) -> {
+                            StoredVertex vertex = elements.addHit(record).joinPrefetchGroup(prefetchGroup, index);
                             vertex.registerExistence();
                             return vertex;
                         },
@@ -184,19 +185,19 @@ public final class ElementSearch {
         return IteratorUtils.map(IteratorUtils.filter(vertices, vertex -> !vertex.isRemoved()), vertex -> vertex);
     }
 
-    private static void addEndpoints(Cohort cohort, EdgeRecord edge) {
-        cohort.add(edge.key().outVertex());
-        cohort.add(edge.key().inVertex());
+    private static void addEndpoints(PrefetchGroup prefetchGroup, EdgeRecord edge) {
+        prefetchGroup.add(edge.key().outVertex());
+        prefetchGroup.add(edge.key().inVertex());
     }
 
     private Iterator<Edge> iterateEdges(Page<EdgeRecord> first) {
         Iterator<StoredEdge> edges = CachedPage.create(graph, first, ElementSearch::addEndpoints)
-                .iterate((record, cohort, index) -> {
+                .iterate((record, prefetchGroup, index) -> {
                     StoredEdge edge = elements.getEdge(record);
                     edge.setEndpoints(
                             Direction.OUT,
-                            elements.getVertex(record.key().outVertex()).joinCohort(cohort, index),
-                            elements.getVertex(record.key().inVertex()).joinCohort(cohort, index));
+                            elements.getVertex(record.key().outVertex()).joinPrefetchGroup(prefetchGroup, index),
+                            elements.getVertex(record.key().inVertex()).joinPrefetchGroup(prefetchGroup, index));
                     edge.registerRead();
                     return edge;
                 });

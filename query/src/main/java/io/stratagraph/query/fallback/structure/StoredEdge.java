@@ -45,7 +45,7 @@ public final class StoredEdge implements Edge, TieBreaker.SortableEdge {
         }
     }
 
-    /** Keeps the endpoint objects, and with them their cohorts, even if the cache forgets them. */
+    /** Keeps the endpoint objects, and with them their prefetch groups, even if the cache forgets them. */
     void setEndpoints(Direction end, StoredVertex atEnd, StoredVertex opposite) {
         outVertex = end == Direction.OUT ? atEnd : opposite;
         inVertex = end == Direction.OUT ? opposite : atEnd;

@@ -68,8 +68,8 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
     /** The keys that need no read condition: they have one, or the transaction has overwritten them. */
     private Set<String> settledKeys = Set.of();
 
-    private @Nullable Cohort cohort;
-    private int cohortIndex;
+    private @Nullable PrefetchGroup prefetchGroup;
+    private int prefetchGroupIndex;
 
     StoredVertex(TransactionGraph graph, ElementId id) {
         this.graph = graph;
@@ -119,15 +119,17 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
         untracked = true;
     }
 
-    StoredVertex joinCohort(Cohort newCohort, int index) {
-        cohort = newCohort;
-        cohortIndex = index;
+    StoredVertex joinPrefetchGroup(PrefetchGroup newPrefetchGroup, int index) {
+        prefetchGroup = newPrefetchGroup;
+        prefetchGroupIndex = index;
         return this;
     }
 
-    /** Returns this vertex's id first, then those of the members of its cohort that need the same read. */
+    /** Returns this vertex's id first, then those of the members of its prefetch group that need the same read. */
     List<ElementId> selectBatch(int maxCount, Predicate<ElementId> needsRead) {
-        return cohort == null ? List.of(id) : cohort.selectBatch(id, cohortIndex, maxCount, needsRead);
+        return prefetchGroup == null
+                ? List.of(id)
+                : prefetchGroup.selectBatch(id, prefetchGroupIndex, maxCount, needsRead);
     }
 
     /** Returns false if the vertex is known not to match. Reads and registers nothing. */
@@ -141,7 +143,7 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
 
     private @Nullable VertexRecord readRecord() {
         if (!loaded) {
-            graph.getElements().loadWithCohort(this);
+            graph.getElements().loadWithPrefetchGroup(this);
         }
         registerExistence();
         return record;
@@ -152,7 +154,7 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
         if (graph.getBridge().validatesResults()) {
             readAllValues();
         } else if (!loaded) {
-            graph.getElements().loadWithCohort(this);
+            graph.getElements().loadWithPrefetchGroup(this);
         }
         return DetachedElements.toVertex(
                 record == null || removed ? new VertexRecord(id, label(), Map.of()) : record, true);

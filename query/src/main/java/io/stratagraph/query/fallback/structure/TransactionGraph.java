@@ -94,9 +94,9 @@ public final class TransactionGraph implements Graph {
     }
 
     /** Declares that the traversal will treat {@code vertices} alike, in this order. */
-    public void formCohort(List<StoredVertex> vertices) {
-        Cohort cohort = new Cohort();
-        vertices.forEach(vertex -> vertex.joinCohort(cohort, cohort.add(vertex.getId())));
+    public void formPrefetchGroup(List<StoredVertex> vertices) {
+        PrefetchGroup prefetchGroup = new PrefetchGroup();
+        vertices.forEach(vertex -> vertex.joinPrefetchGroup(prefetchGroup, prefetchGroup.add(vertex.getId())));
     }
 
     /** Reads the edges that {@code lookups} name, so that each later look-up finds them cached. */

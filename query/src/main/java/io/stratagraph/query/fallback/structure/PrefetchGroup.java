@@ -11,7 +11,7 @@ import java.util.function.Predicate;
  * Vertices that one batch of reads discovered, in the order in which a traversal is expected to visit them. What the
  * traversal reads at one member, it probably reads at the following ones.
  */
-final class Cohort {
+final class PrefetchGroup {
     /** Bounds the members examined per batch, so that a batch costs time in proportion to its size. */
     private static final int EXAMINED_PER_SELECTED = 8;
 
