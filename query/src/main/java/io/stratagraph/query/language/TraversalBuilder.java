@@ -23,7 +23,9 @@ import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
 import org.apache.tinkerpop.gremlin.process.traversal.lambda.CardinalityValueTraversal;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.MergeEdgeStepPlaceholder;
 import org.apache.tinkerpop.gremlin.process.traversal.strategy.TraversalStrategyProxy;
+import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalHelper;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +58,14 @@ public final class TraversalBuilder {
         Object configuredSource =
                 applyInstructions(SOURCE_METHODS, source, statement.bytecode().getSourceInstructions());
         Object traversal = applyInstructions(START_STEPS, configuredSource, steps.subList(0, 1));
-        return (Traversal.Admin<?, ?>) applyInstructions(STEPS, traversal, steps.subList(1, steps.size()));
+        Traversal.Admin<?, ?> root =
+                (Traversal.Admin<?, ?>) applyInstructions(STEPS, traversal, steps.subList(1, steps.size()));
+        if (statement.terminal() == Statement.Terminal.EXPLAIN) {
+            // explain() locks several clones, and those of a placeholder would share its endpoint options.
+            TraversalHelper.getStepsOfAssignableClassRecursively(MergeEdgeStepPlaceholder.class, root)
+                    .forEach(MergeEdgeStepPlaceholder::reduce);
+        }
+        return root;
     }
 
     private static Object applyInstructions(
