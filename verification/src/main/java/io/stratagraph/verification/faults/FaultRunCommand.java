@@ -147,10 +147,9 @@ public final class FaultRunCommand implements Callable<Integer> {
         Random random = new Random(seed);
         Random faultRandom = new Random(random.nextLong());
         try (RoundSeries rounds = new RoundSeries(cluster, clientOptions, log, outputDirectory, random)) {
-            // Storage validates searches only after an upgrade is finalized.
-            boolean checksPhantoms = !cluster.runsOldRelease();
             if (cluster.runsOldRelease()) {
-                Scenario upgrade = new ReleaseUpgrade(cluster, log);
+                ReleaseUpgrade restarts = new ReleaseUpgrade(cluster, log, new Random(seed));
+                Scenario upgrade = restarts.isRolling() ? rounds.addPhantomCheck(restarts) : restarts;
                 rounds.runRound(
                         backupInterval > 0 ? rounds.createBackupCheck().runAround(upgrade) : upgrade,
                         ROUND_DURATION,
@@ -161,7 +160,7 @@ public final class FaultRunCommand implements Callable<Integer> {
             try (BackgroundBenchmark benchmark = benchmarkRate == 0
                     ? null
                     : new BackgroundBenchmark(cluster, benchmarkRate, benchmarkDuration, outputDirectory)) {
-                runRounds(cluster, rounds, log, faultRandom, checksPhantoms);
+                runRounds(cluster, rounds, log, faultRandom);
                 rounds.checkFinalStates();
                 if (benchmark != null) {
                     benchmark.checkAnswers(log);
@@ -170,8 +169,7 @@ public final class FaultRunCommand implements Callable<Integer> {
         }
     }
 
-    private void runRounds(
-            ClusterUnderTest cluster, RoundSeries rounds, EventLog log, Random faultRandom, boolean checksPhantoms)
+    private void runRounds(ClusterUnderTest cluster, RoundSeries rounds, EventLog log, Random faultRandom)
             throws Exception {
         Scenario randomFaults = new RandomFaults(cluster, log, faultRandom, faults);
         List<Scenario> steps = new ArrayList<>();
@@ -187,7 +185,7 @@ public final class FaultRunCommand implements Callable<Integer> {
             if (steps.isEmpty() && backupInterval > 0 && index % backupInterval == 0) {
                 scenario = rounds.createBackupCheck().runDuring(scenario);
             }
-            if (steps.isEmpty() && checksPhantoms) {
+            if (steps.isEmpty()) {
                 scenario = rounds.addPhantomCheck(scenario);
             }
             rounds.runRound(scenario, isLast ? remaining : ROUND_DURATION, isLast || !verifiesOnlyAtEnd, isLast);

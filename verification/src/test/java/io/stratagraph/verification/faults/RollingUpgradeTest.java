@@ -2,8 +2,6 @@ package io.stratagraph.verification.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stratagraph.protocol.admin.Json;
-import io.stratagraph.protocol.admin.StatusReport;
 import io.stratagraph.verification.cluster.TestCluster;
 import io.stratagraph.verification.faults.client.Clients;
 import io.stratagraph.verification.faults.client.FrontConnections;
@@ -113,7 +111,7 @@ class RollingUpgradeTest {
         cluster.runCommand("cluster", "upgrade", "finalize").requireSuccess();
 
         List<String> names = RESTART_BATCHES.getFirst();
-        stopNodes(cluster, names);
+        cluster.stopNodesWhenAllowed(names, RETRY_TIMEOUT);
         List<String> files = describeFiles(cluster.getDataDirectory("storage1"), cluster.getDataDirectory("index1"));
         for (String name : names) {
             assertThat(startNodes(cluster, List.of(name), CLASS_PATH)).isNotZero();
@@ -129,27 +127,11 @@ class RollingUpgradeTest {
 
     private void restartNodes(ClusterUnderTest cluster, List<List<String>> batches, String classPath) throws Exception {
         for (List<String> names : batches) {
-            stopNodes(cluster, names);
+            cluster.stopNodesWhenAllowed(names, RETRY_TIMEOUT);
             assertThat(startNodes(cluster, names, classPath))
                     .as("start of %s; see %s", names, directory)
                     .isZero();
         }
-    }
-
-    private static void stopNodes(ClusterUnderTest cluster, List<String> names) throws Exception {
-        long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
-        while (!canStop(cluster, names)) {
-            assertThat(System.nanoTime()).as("%s can stop", names).isLessThan(deadlineNanos);
-        }
-        cluster.sendSignal("TERM", names);
-        for (String name : names) {
-            cluster.getLauncher().stopNode(name);
-        }
-    }
-
-    private static boolean canStop(ClusterUnderTest cluster, List<String> names) throws Exception {
-        return Json.MAPPER.treeToValue(cluster.getStatus(), StatusReport.class).nodes().stream()
-                .allMatch(node -> node.canStop() || !names.contains(node.name()));
     }
 
     /** Returns the exit status of {@code cluster start} with the release of {@code classPath}. */

@@ -55,8 +55,8 @@ public final class ClusterOptions {
             names = "--upgrade-from",
             paramLabel = "LAUNCHER",
             description =
-                    "The bin/stratagraph of release 0.1.0, which then creates the cluster. The first round backs it"
-                            + " up, kills it during writes and starts it with this build.")
+                    "The bin/stratagraph of an earlier release, which then creates the cluster. The first round backs it"
+                            + " up and upgrades it during writes: from 0.3.0 node by node, with a rollback.")
     @Nullable
     Path oldLauncher;
 }

@@ -43,7 +43,7 @@ public final class ClusterUnderTest implements Deployment, AutoCloseable {
     private final boolean stopsOnClose;
     private final CredentialOptions credentials;
 
-    /** The release that runs the nodes and the commands until {@link #upgradeNodes}; null for this build. */
+    /** The release that has created the cluster, and runs the commands until {@link #replaceCommands}; null for this build. */
     private volatile @Nullable Path oldLauncher;
 
     private ClusterUnderTest(ClusterOptions options, @Nullable ProxyNetwork network, boolean stopsOnClose)
@@ -125,11 +125,32 @@ public final class ClusterUnderTest implements Deployment, AutoCloseable {
         return oldLauncher != null;
     }
 
-    /** Starts the nodes, which must all be down, with this build, and returns when they serve. */
-    public void upgradeNodes() throws IOException, InterruptedException {
+    /** Makes this build run all later commands. */
+    public void replaceCommands() {
         oldLauncher = null;
-        Commands.runStratagraph("cluster", "start", "--directory=" + launcher.getDirectory())
+    }
+
+    /** Starts the node with the release of the commands or with this build, and returns when it serves. */
+    public void startNode(String name, boolean usesOldRelease) throws IOException, InterruptedException {
+        Commands.runRelease(
+                        usesOldRelease ? oldLauncher : null,
+                        List.of("cluster", "start", "--directory=" + launcher.getDirectory(), "--node=" + name))
                 .requireSuccess();
+    }
+
+    /** Waits until {@code cluster status} allows each of the nodes to stop, and then sends SIGTERM to all of them. */
+    public void stopNodesWhenAllowed(List<String> names, Duration timeout)
+            throws IOException, InterruptedException, TimeoutException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (getStatusReport().nodes().stream().anyMatch(node -> names.contains(node.name()) && !node.canStop())) {
+            if (System.nanoTime() > deadlineNanos) {
+                throw new TimeoutException("nodes=%s cannot stop after timeout=%s".formatted(names, timeout));
+            }
+        }
+        sendSignal("TERM", names);
+        for (String name : names) {
+            launcher.stopNode(name);
+        }
     }
 
     public LocalCluster getLauncher() {
@@ -198,8 +219,12 @@ public final class ClusterUnderTest implements Deployment, AutoCloseable {
         return new ObjectMapper().readTree(output.substring(output.indexOf('{')));
     }
 
+    public StatusReport getStatusReport() throws IOException, InterruptedException {
+        return Json.MAPPER.treeToValue(getStatus(), StatusReport.class);
+    }
+
     public String findMetadataLeader() throws IOException, InterruptedException {
-        return Json.MAPPER.treeToValue(getStatus(), StatusReport.class).metadataLeader();
+        return getStatusReport().metadataLeader();
     }
 
     /** Sends a signal such as STOP or CONT to those of the nodes that have a process. */

@@ -1,8 +1,6 @@
 package io.stratagraph.verification.faults.scenario;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.stratagraph.protocol.admin.Json;
-import io.stratagraph.protocol.admin.StatusReport;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.cluster.ShardPlacement;
 import io.stratagraph.verification.faults.cluster.ClusterUnderTest;
@@ -52,7 +50,7 @@ final class OperatorActions {
         }
         List<List<String>> replicas;
         do {
-            replicas = Json.MAPPER.treeToValue(cluster.getStatus(), StatusReport.class).shards().stream()
+            replicas = cluster.getStatusReport().shards().stream()
                     .map(ShardPlacement::replicas)
                     .toList();
             checkTimeout(startNanos, "spread its shards: " + replicas);
