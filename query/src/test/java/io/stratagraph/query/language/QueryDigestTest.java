@@ -85,20 +85,39 @@ class QueryDigestTest {
                 .containsExactly("tqR+Ye6bSqVS6myPtRuo1Q", "hZd296u67H5z2PPRZl85LA");
     }
 
-    /** The digests were computed by release 0.2.0, which normalizes these writes differently. */
+    /** The digests were computed by release 0.3.0. They pin the normalization too, since they are those of its result. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            sTbdRuAKlnVOOKSBsWj/tQ | g.V().hasId(v).drop()
-            Dwr8kSyozUYdvuHzS1FLpw | g.V().not(has(T.id,within(v,2))).drop()
-            QEXbwo+5iBQdb+nUQaiIVg | g.V().where(outE().order().by('t').limit(1)).order().by('s').limit(1).drop()
-            3mTKeQ98O6dUR+n7QVVy5Q | g.V().local(outE().order().by('t').limit(1)).order().by('s').limit(1).drop()
+            b8B4ur9omw3b7LtXorKEWQ | g.V().hasId(v).drop()
+            UWgCVk7mCTE7MXdLY7mdpw | g.V().not(has(T.id,within(v,2))).drop()
+            +cd7JBFExZvy9kiU2uWvIg | g.V().where(outE().order().by('t').limit(1)).order().by('s').limit(1).drop()
+            TC6fcsK2vvU1GmQbxBWu7g | g.V().local(outE().order().by('t').limit(1)).order().by('s').limit(1).drop()
+            YDp5hboGh5c+WBr53maQNg | g.V(1).outE('paid').order().by('t',desc).range(1,3).property('n',1.50d)
+            SJ1HUrzCcP6hZhTUzvAAww | g.V().hasId(1,2).hasId([3,4]).drop()
+            i+IshO32ZFy5VeaGd4cLJw | g.addV('a').property(T.id,'x').property(list,'t','a','since',2020).property(set,'u',true)
+            dynRpKy5RwFa3ZSYxsRcZQ | g.addV().property(['a':1,'b':'x']).property('c',UUID('00000000-0000-0000-0000-000000000001'))
+            rpw7FAQIATG2IXCbbvOdNw | g.mergeV([(T.label):'a','k':1]).option(onCreate,['n':0]).option(onMatch,['n':1])
+            yvQT36b2SEQceCKcdEIr6A | g.mergeE([(T.label):'p',(Direction.from):Merge.outV,(Direction.to):2]).option(Merge.outV,['k':1])
+            R7H+6DZvI58O/6ASvrjckA | g.V(v).addE('p').to(v).property('at',datetime('2025-01-01T00:00:00Z'))
+            0MtNd4CJ6fO11G5Hf6cN/w | g.V().has('a',gt(1).and(lt(5)).or(neq('x'))).has('b',regex('x.*')).properties('c').drop()
+            LBnl9sh0KOWw9ou40WZR+g | g.V(1).as('a').coalesce(out('p').where(eq('a')),addE('p').from('a').inV()).select('a')
+            6jmHM6MTh3NMTNpJToVkag | g.withSack(1).withSideEffect('s',[1,2]).V(1).repeat(out()).times(2).property('n',sack())
+            p3ZriRAbhID788uDZFT0eQ | g.withStrategies(SeedStrategy(seed:1)).V().sample(1).drop()
             """)
     void matchesBytecodeThatThePreviousReleaseStored(String storedDigest, String script) {
         Query query = Query.fromBytecode(Query.parseTraversal(script, Map.of("v", new ReferenceVertex("s", "l"))));
-        String normalized = query.getStatements().toString();
 
         assertThat(query.computeFingerprints()).contains(storedDigest);
-        assertThat(query.getStatements()).hasToString(normalized);
+    }
+
+    /** Only the digest of the template is equal in each run of these scripts. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            T/nSDvy1f00WrIOvF6+iIw | g.addV().property('a', UUID())
+            KZ4u9IBTdLNoujDfe5Kk7g | g.V(1).addE('a').to(g.V(2).next())
+            """)
+    void matchesATemplateThatThePreviousReleaseStored(String storedDigest, String script) {
+        assertThat(computeFingerprints(script)).contains(storedDigest);
     }
 
     private static List<String> computeFingerprints(String script) {
