@@ -1,6 +1,7 @@
 package io.stratagraph.verification.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.client.schema.SchemaFile;
@@ -10,6 +11,7 @@ import io.stratagraph.verification.differential.CanonicalForm;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.tinkerpop.gremlin.driver.Client;
@@ -33,6 +35,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Tag("cluster")
 class StoredDataTest {
     private static final Path RELEASES = Path.of("stored-data");
+    private static final int VERTICES_PER_BATCH = 12;
 
     private static final List<String> READS = List.of(
             "g.V()",
@@ -66,6 +69,9 @@ class StoredDataTest {
     void opensDataDirectory(Path release) throws Exception {
         try (TestCluster cluster = StoredClusters.startCopy(release, directory)) {
             assertIdempotencyKey(cluster, release);
+            if (Files.exists(release.resolve("interrupted.gremlin"))) {
+                assertAndDropInterruptedWrites(cluster, release);
+            }
             if (Files.exists(release.resolve("marked.gremlin"))) {
                 waitUntilEmpty(cluster, "g.V('marked')");
             }
@@ -112,6 +118,20 @@ class StoredDataTest {
         } else {
             assertThat(other.errorOutput()).startsWith("INVALID_REQUEST");
         }
+    }
+
+    /** The kill has left transactions prepared, and the claim of a session whose transaction is gone. */
+    private static void assertAndDropInterruptedWrites(TestCluster cluster, Path release) throws Exception {
+        Client client = cluster.openDriver(0).connect();
+        List<Object> batches = submitScript(client, "g.V().inE('interrupted').outV().values('batch').asString()");
+        assertThat(batches).containsAll(Files.readAllLines(release.resolve("acknowledged-batches")));
+        assertThat(batches).allMatch(batch -> Collections.frequency(batches, batch) == VERTICES_PER_BATCH);
+        assertThat(submitScript(client, "g.V().hasLabel('interrupted').where(outE()).values('batch').asString()"))
+                .containsExactlyInAnyOrderElementsOf(batches);
+        submitScript(client, "g.V().hasLabel('interrupted').drop()");
+
+        Client session = cluster.openDriver(0).connect("interrupted");
+        assertThatThrownBy(() -> submitScript(session, "g.tx().commit()")).hasMessageContaining("RETRYABLE");
     }
 
     private static void waitUntilEmpty(TestCluster cluster, String query) throws InterruptedException {
