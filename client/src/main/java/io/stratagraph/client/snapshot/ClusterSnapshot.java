@@ -5,10 +5,7 @@ import io.stratagraph.client.ParallelTasks;
 import io.stratagraph.client.Retries;
 import io.stratagraph.model.CommandException;
 import io.stratagraph.model.ElementId;
-import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.StratagraphException;
-import io.stratagraph.protocol.admin.AdminProtocol;
-import io.stratagraph.protocol.admin.StatusReport;
 import io.stratagraph.protocol.backup.BackupMethods;
 import io.stratagraph.protocol.backup.BackupMethods.Page;
 import io.stratagraph.protocol.backup.BackupMethods.PageRequest;
@@ -97,17 +94,13 @@ public final class ClusterSnapshot implements SnapshotSource, AutoCloseable {
     }
 
     private Set<ElementId> readMarkedIds() throws IOException, InterruptedException {
-        StatusReport status = Retries.callWithRetries(
-                () -> connection.servers().callServer(0, server -> server.call(AdminProtocol.GET_STATUS)));
         Set<ElementId> markedIds = ConcurrentHashMap.newKeySet();
-        if (status.featureVersion() >= FeatureVersion.SEARCH_VALIDATION.getNumber()) {
-            PartitionTask<Integer> task = (partition, reader) -> {
-                reader.readPages(new BackupMethods.Marks())
-                        .forEach(page -> markedIds.addAll(BackupMethods.IDS_CODEC.fromBytes(page.records())));
-                return partition;
-            };
-            scanWithFilter("Unfinished drops", task, new MarkedVertexFilter(Set.of()));
-        }
+        PartitionTask<Integer> task = (partition, reader) -> {
+            reader.readPages(new BackupMethods.Marks())
+                    .forEach(page -> markedIds.addAll(BackupMethods.IDS_CODEC.fromBytes(page.records())));
+            return partition;
+        };
+        scanWithFilter("Unfinished drops", task, new MarkedVertexFilter(Set.of()));
         return markedIds;
     }
 

@@ -1,6 +1,5 @@
 package io.stratagraph.protocol.audit;
 
-import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.audit.GraphAuditMethods.DiscardRequest;
 import io.stratagraph.protocol.audit.ReplicaReport.Digest;
@@ -56,9 +55,6 @@ final class ReplicaRefill {
     /** Refills one partition after another. {@code cancellationCheck}, which may throw, runs before each discard. */
     static CompletableFuture<Void> refillReplicas(
             NodeRuntime runtime, ClusterView view, ReplicaReport report, Runnable cancellationCheck) {
-        if (!view.getMap().featureVersion().includes(FeatureVersion.SEARCH_VALIDATION)) {
-            throw StratagraphException.invalidRequest("Run `cluster upgrade finalize` before replicas are replaced");
-        }
         if (!report.skippedNodes().isEmpty()) {
             throw StratagraphException.retryable(
                     "No replica was replaced, because those on nodes=%s cannot be compared; start or decommission those nodes"

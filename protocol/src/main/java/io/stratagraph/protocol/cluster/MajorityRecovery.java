@@ -1,6 +1,5 @@
 package io.stratagraph.protocol.cluster;
 
-import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.protocol.cluster.WaiverProtocol.Inventory;
 import io.stratagraph.protocol.cluster.WaiverProtocol.Replica;
 import io.stratagraph.protocol.cluster.WaiverProtocol.Waiver;
@@ -199,7 +198,6 @@ public final class MajorityRecovery {
             if (!progress.outages().isEmpty()
                     || metadataLeaderName == null
                     || !isMapCurrent
-                    || !map.featureVersion().includes(FeatureVersion.SEARCH_VALIDATION)
                     || !(waitsForCheck || map.recovery().phase() == Recovery.Phase.CHECKING)) {
                 return CompletableFuture.completedFuture(progress);
             }

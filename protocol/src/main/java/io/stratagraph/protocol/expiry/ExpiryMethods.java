@@ -1,7 +1,6 @@
 package io.stratagraph.protocol.expiry;
 
 import io.stratagraph.model.ElementId;
-import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.schema.ExpiryRule;
 import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
 import io.stratagraph.protocol.storage.ReadResult;
@@ -27,7 +26,7 @@ public final class ExpiryMethods {
             .withWorkClass(WorkClass.BACKGROUND)
             .withPartition(ScanRequest::partition);
 
-    /** Served by the partition's leader, under {@link FeatureVersion#SEARCH_VALIDATION}. */
+    /** Served by the partition's leader. */
     public static final RpcMethod<Integer, InvalidTimes> FIND_INVALID_TIMES = RpcMethod.of(
                     59, "expiry.findInvalidTimes", Integer.class, InvalidTimes.class)
             .withPartition(partition -> partition);

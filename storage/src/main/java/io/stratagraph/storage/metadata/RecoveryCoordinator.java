@@ -1,6 +1,5 @@
 package io.stratagraph.storage.metadata;
 
-import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.audit.GraphAudit;
@@ -219,12 +218,12 @@ final class RecoveryCoordinator {
     }
 
     /**
-     * Returns whether a loss was accepted, and fails if {@code lossFinder} later names other partitions. Before feature version 3, a front server may run a release that cannot pass on the consent.
+     * Returns whether a loss was accepted, and fails if {@code lossFinder} later names other partitions.
      */
     private CompletableFuture<Boolean> waitForConsent(
             Map<Integer, Report> reports, Function<Map<Integer, Report>, List<Integer>> lossFinder) {
         List<Integer> partitions = lossFinder.apply(reports);
-        if (partitions.isEmpty() || !mapSupplier.get().featureVersion().includes(FeatureVersion.SEARCH_VALIDATION)) {
+        if (partitions.isEmpty()) {
             return CompletableFuture.completedFuture(false);
         }
         LOG.warn("Partitions={} have lost commits, and wait for `cluster recover --accept-data-loss`", partitions);

@@ -1,6 +1,5 @@
 package io.stratagraph.transaction.expiry;
 
-import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.schema.ExpiryRule;
 import io.stratagraph.protocol.admin.SchemaChange;
 import io.stratagraph.protocol.cluster.ClusterMap;
@@ -49,9 +48,6 @@ public final class ExpiryNotices {
     }
 
     private CompletableFuture<List<String>> describeInvalidTimes(ClusterMap map) {
-        if (!map.featureVersion().includes(FeatureVersion.SEARCH_VALIDATION)) {
-            return CompletableFuture.completedFuture(List.of());
-        }
         return Futures.collectAll(map.slots().listServingPartitions().stream()
                         .map(this::fetchRules)
                         .toList())

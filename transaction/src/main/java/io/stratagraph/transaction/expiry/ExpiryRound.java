@@ -136,7 +136,7 @@ final class ExpiryRound {
                         scanTransaction.getContext().getDeadlineNanos(),
                         ReadResult::toRedirect)
                 .thenCompose(page -> {
-                    addPage(page, rules);
+                    addPage(page);
                     return nextCursor == null
                                     || foundCount >= maxFoundCount
                                     || foundBytes >= MAX_FOUND_BYTES
@@ -146,7 +146,7 @@ final class ExpiryRound {
                 });
     }
 
-    private void addPage(ReadResult result, List<ExpiryRule> rules) {
+    private void addPage(ReadResult result) {
         switch (result) {
             case ReadResult.VertexScan page -> {
                 page.vertices().forEach(vertex -> vertices.add(vertex.id()));
@@ -155,13 +155,6 @@ final class ExpiryRound {
             case ReadResult.EdgeScan page -> {
                 ByteWriter encoded = new ByteWriter();
                 for (EdgeRecord edge : page.edges()) {
-                    // A storage node of release 0.2.0 also returns edges whose number is no time.
-                    if (rules.stream()
-                            .noneMatch(rule -> rule.label().equals(edge.key().label())
-                                    && ExpiryPredicates.isExpiredValue(
-                                            rule, edge.properties().get(rule.property()), nowMillis))) {
-                        continue;
-                    }
                     int target = sweeper.view
                             .getMap()
                             .getPartitionOfSlot(edge.key().inVertex().getSlot());

@@ -1,6 +1,5 @@
 package io.stratagraph.storage.partition.leader;
 
-import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.storage.StorageMethods;
 import io.stratagraph.protocol.storage.StorageMethods.WriteLimits;
@@ -48,7 +47,7 @@ public final class ReplicaLimits {
     /** Asks the replicas whose limits are unknown or old. */
     void refreshLimits() {
         ClusterMap map = context.view().getMap();
-        if (!map.isPlaced() || !map.featureVersion().includes(FeatureVersion.SEARCH_VALIDATION)) {
+        if (!map.isPlaced()) {
             return;
         }
         boolean isDue = context.loop().getNanos() - nextRefreshNanos >= 0;

@@ -1,7 +1,6 @@
 package io.stratagraph.verification.simulator.history;
 
 import io.stratagraph.model.ElementId;
-import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.PropertyValue;
@@ -10,7 +9,6 @@ import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
-import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.transaction.GraphReader;
@@ -36,7 +34,6 @@ public final class RecordedTransaction {
     private final GraphTransaction transaction;
     private final Attempt attempt;
     private final SlotTable slots;
-    private final boolean validatesSearches;
     private final EventLoop loop;
     private final Supplier<CompletableFuture<Void>> thinkTime;
 
@@ -51,7 +48,6 @@ public final class RecordedTransaction {
         this.transaction = transaction;
         this.attempt = attempt;
         this.slots = map.slots();
-        this.validatesSearches = map.featureVersion().includes(FeatureVersion.SEARCH_VALIDATION);
         this.thinkTime = thinkTime;
     }
 
@@ -165,14 +161,9 @@ public final class RecordedTransaction {
                 });
     }
 
-    /** Looks up one value. If its unique index is ready, the result must still hold at the commit. */
+    /** Looks up one value, by its unique claim if that index is ready. */
     public CompletableFuture<List<VertexRecord>> findUnique(VertexQuery query) {
-        IndexDefinition index = transaction
-                .getSchema()
-                .findIndex(query.labels().getFirst(), query.filters().getFirst().key());
-        boolean isUnique = index != null && index.unique() && index.isReadyAt(transaction.getTimestamp());
-        return recordSearch(
-                query, reader -> reader.planSearch(query), query::matches, Integer.MAX_VALUE, null, isUnique);
+        return findVertices(query, null, Integer.MAX_VALUE);
     }
 
     /**
@@ -199,23 +190,18 @@ public final class RecordedTransaction {
             VertexQuery query, @Nullable PropertyOrder order, int limit) {
         VertexSearch ordered = order == null ? null : transaction.getReader().planOrderedSearch(query, order, true);
         if (order == null || ordered == null) {
-            return recordSearch(query, reader -> reader.planSearch(query), query::matches, limit, null, false);
+            return recordSearch(query, reader -> reader.planSearch(query), query::matches, limit, null);
         }
         Predicate<VertexRecord> matches = vertex ->
                 query.matches(vertex) && !vertex.getValues(order.key()).isEmpty();
-        return recordSearch(query, reader -> ordered, matches, limit, order, false);
+        return recordSearch(query, reader -> ordered, matches, limit, order);
     }
 
     /** Runs {@code g.call('search', parameters)}, whose meaning the caller states in {@code matches}. */
     public CompletableFuture<List<VertexRecord>> findByTerm(
             Map<String, String> parameters, Predicate<VertexRecord> matches) {
         return recordSearch(
-                VertexQuery.WHOLE,
-                reader -> reader.planTermSearch(parameters),
-                matches,
-                Integer.MAX_VALUE,
-                null,
-                false);
+                VertexQuery.WHOLE, reader -> reader.planTermSearch(parameters), matches, Integer.MAX_VALUE, null);
     }
 
     /** Scans all edges with {@code label} that pass {@code filter}. */
@@ -230,10 +216,7 @@ public final class RecordedTransaction {
                             actual,
                             Integer.MAX_VALUE,
                             null);
-                    attempt.addStep(new Step(
-                            () -> "scanEdges %s %s -> %s".formatted(label, filter, actual),
-                            check,
-                            validatesSearches ? check : _ -> {}));
+                    attempt.addStep(new Step(() -> "scanEdges %s %s -> %s".formatted(label, filter, actual), check));
                     return actual;
                 });
     }
@@ -249,10 +232,7 @@ public final class RecordedTransaction {
                     if (script.writtenVertex() != null) {
                         addWrite(script.writtenVertex(), script.text(), actual, check);
                     } else {
-                        attempt.addStep(new Step(
-                                () -> script.text() + " -> " + actual,
-                                check,
-                                script.allowsPhantoms() && !validatesSearches ? _ -> {} : check));
+                        attempt.addStep(new Step(() -> script.text() + " -> " + actual, check));
                     }
                 }));
     }
@@ -306,14 +286,12 @@ public final class RecordedTransaction {
                         receipts -> receipts.stream().map(Attempt::parseReceipt).collect(Collectors.toSet()));
     }
 
-    /** Without {@code excludesPhantoms} and before {@link FeatureVersion#SEARCH_VALIDATION}, only the hits must still match at the commit. */
     private CompletableFuture<List<VertexRecord>> recordSearch(
             VertexQuery query,
             Function<GraphReader, VertexSearch> planner,
             Predicate<VertexRecord> matches,
             int limit,
-            @Nullable PropertyOrder order,
-            boolean excludesPhantoms) {
+            @Nullable PropertyOrder order) {
         Comparator<VertexRecord> comparator = Results.createOrder(
                 order, (vertex, key) -> vertex.getValues(key).getFirst().value());
         return recordRead(reader ->
@@ -321,14 +299,10 @@ public final class RecordedTransaction {
                 .thenCompose(page -> page.collectItems(limit))
                 .thenApply(records -> {
                     List<VertexRecord> actual = select(records.stream(), ignored -> true, query);
-                    Consumer<GraphModel> checkExact = model -> Results.checkSelection(
+                    Consumer<GraphModel> check = model -> Results.checkSelection(
                             select(model.getVertices().stream(), matches, query), actual, limit, comparator);
-                    Consumer<GraphModel> checkHits = model -> Results.checkEqual(
-                            select(actual.stream().map(hit -> model.findVertex(hit.id())), matches, query), actual);
                     attempt.addStep(new Step(
-                            () -> "search %s %s limit=%d -> %s".formatted(query, order, limit, actual),
-                            checkExact,
-                            excludesPhantoms || validatesSearches ? checkExact : checkHits));
+                            () -> "search %s %s limit=%d -> %s".formatted(query, order, limit, actual), check));
                     return actual;
                 });
     }

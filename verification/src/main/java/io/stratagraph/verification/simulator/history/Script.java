@@ -26,14 +26,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param meaning applies the script's writes to a model, and returns its results in order
  * @param writtenVertex a vertex that the script may write, or null if it only reads
- * @param allowsPhantoms whether the script searches, so that its results need not hold at the commit until an upgrade is finalized
  * @param memoryBytes the request's memory limit. A read that exceeds it may be refused
  */
 public record Script(
         String text,
         Function<GraphModel, List<?>> meaning,
         @Nullable ElementId writtenVertex,
-        boolean allowsPhantoms,
         long memoryBytes) {
     /** Runs the script on the executor, with a client that waits for {@code thinkTime}. Returns nothing if it was refused for memory. */
     CompletableFuture<Optional<List<@Nullable Object>>> execute(

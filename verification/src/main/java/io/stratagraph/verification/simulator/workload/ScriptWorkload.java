@@ -37,7 +37,6 @@ record ScriptWorkload(Accounts accounts) implements Workload {
         ElementId start = accounts.drawId();
         return createRead(
                 "g.V(%s).out().out().count()".formatted(toLiteral(start)),
-                false,
                 model ->
                         List.of(listTargets(model, start)
                                 .collect(Collectors.groupingBy(id -> id, Collectors.counting()))
@@ -50,7 +49,7 @@ record ScriptWorkload(Accounts accounts) implements Workload {
 
     private Operation countReachable() {
         ElementId start = accounts.drawId();
-        return createRead("g.V(%s).repeat(out().dedup()).emit().count()".formatted(toLiteral(start)), false, model -> {
+        return createRead("g.V(%s).repeat(out().dedup()).emit().count()".formatted(toLiteral(start)), model -> {
             Set<ElementId> reached = new HashSet<>();
             List<ElementId> frontier = List.of(start);
             while (!frontier.isEmpty()) {
@@ -68,7 +67,6 @@ record ScriptWorkload(Accounts accounts) implements Workload {
         return createRead(
                 "g.V(%s).order().by('balance',desc).limit(2).values('balance')"
                         .formatted(ids.stream().map(ScriptWorkload::toLiteral).collect(Collectors.joining(","))),
-                false,
                 model -> ids.stream()
                         .flatMap(id -> listValues(model, id, Accounts.BALANCE))
                         .sorted(Comparator.reverseOrder())
@@ -80,7 +78,6 @@ record ScriptWorkload(Accounts accounts) implements Workload {
         long minScore = accounts.drawScore();
         return createRead(
                 "g.V().has('account','score',gte(%d)).out().dedup().count()".formatted(minScore),
-                true,
                 model -> List.of(accounts.getIds().stream()
                         .filter(id -> listValues(model, id, Accounts.SCORE).anyMatch(score -> score >= minScore))
                         .flatMap(id -> listTargets(model, id))
@@ -133,19 +130,16 @@ record ScriptWorkload(Accounts accounts) implements Workload {
         });
     }
 
-    private Operation createRead(String text, boolean allowsPhantoms, Function<GraphModel, List<?>> meaning) {
+    private Operation createRead(String text, Function<GraphModel, List<?>> meaning) {
         long memoryBytes = accounts.getRandom().nextInt(4) == 0
                 ? accounts.getRandom().nextInt(1, MAX_SCARCE_MEMORY_BYTES)
                 : AMPLE_MEMORY_BYTES;
-        return Operation.read(
-                text,
-                transaction -> transaction.runScript(new Script(text, meaning, null, allowsPhantoms, memoryBytes)));
+        return Operation.read(text, transaction -> transaction.runScript(new Script(text, meaning, null, memoryBytes)));
     }
 
     private static Operation createWrite(String text, ElementId vertex, Function<GraphModel, List<?>> meaning) {
         return Operation.write(
-                text,
-                transaction -> transaction.runScript(new Script(text, meaning, vertex, false, AMPLE_MEMORY_BYTES)));
+                text, transaction -> transaction.runScript(new Script(text, meaning, vertex, AMPLE_MEMORY_BYTES)));
     }
 
     private static Stream<EdgeKey> listEdges(GraphModel model, ElementId source) {
