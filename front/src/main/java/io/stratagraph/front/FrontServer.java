@@ -10,7 +10,7 @@ import io.stratagraph.front.server.ServerOptions;
 import io.stratagraph.protocol.admin.AdminMethod;
 import io.stratagraph.protocol.admin.Json;
 import io.stratagraph.protocol.cluster.ClusterView;
-import io.stratagraph.protocol.cluster.ExpelledNodesFile;
+import io.stratagraph.protocol.cluster.DecommissionedNodesFile;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeStatus;
@@ -100,7 +100,7 @@ public final class FrontServer implements AutoCloseable {
     private Lane createLane(NettyRuntime runtime, boolean isFirst, NodeConfig config, ServerOptions options) {
         ClusterView view = new ClusterView(runtime, config);
         if (runtime.hasDataDirectory()) {
-            ExpelledNodesFile file = ExpelledNodesFile.loadInto(runtime, view);
+            DecommissionedNodesFile file = DecommissionedNodesFile.loadInto(runtime, view);
             if (isFirst) {
                 file.startRecording();
             }

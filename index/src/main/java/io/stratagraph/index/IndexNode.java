@@ -4,7 +4,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
-import io.stratagraph.protocol.cluster.ExpelledNodesFile;
+import io.stratagraph.protocol.cluster.DecommissionedNodesFile;
 import io.stratagraph.protocol.cluster.IdentityFile;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeStatus;
@@ -62,7 +62,7 @@ public final class IndexNode implements AutoCloseable {
         new IdentityFile(runtime, config).createAfterJoin();
         this.runtime = runtime;
         this.view = new ClusterView(runtime, config);
-        ExpelledNodesFile.loadInto(runtime, view).startRecording();
+        DecommissionedNodesFile.loadInto(runtime, view).startRecording();
         this.store = runtime.openStore(STORE_NAME);
         this.residency = new ResidencyManager(runtime.getLoop(), store, config.cacheBytes());
         this.diskProbe = new DiskProbe(runtime.getLoop()::getNanos, store);

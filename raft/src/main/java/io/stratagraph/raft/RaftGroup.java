@@ -141,5 +141,5 @@ public interface RaftGroup {
      * Like {@link #declareVoterLost}, but only for three seconds, and only for an election among exactly {@code
      * survivors}. It never lets empty replicas create the group.
      */
-    void waiveVoter(String nodeName, Survivors survivors);
+    void consentToOmitVoter(String nodeName, Survivors survivors);
 }

@@ -14,8 +14,8 @@ import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.storage.partition.PartitionHost;
 import io.stratagraph.storage.partition.state.PartitionKeys;
 import io.stratagraph.storage.partition.state.PartitionOptions;
+import io.stratagraph.storage.placement.ElectionConsentService;
 import io.stratagraph.storage.placement.PlacementAgent;
-import io.stratagraph.storage.placement.WaiverService;
 import java.util.List;
 
 /** What one event loop of a storage node owns: whole partitions, with their log, their cache and a view of the cluster. */
@@ -28,7 +28,7 @@ final class StorageLoop implements AutoCloseable {
     final RaftHost raftHost;
     final PartitionHost partitions;
     final PlacementAgent placement;
-    final WaiverService waivers;
+    final ElectionConsentService consents;
     final EventLoop loop;
 
     StorageLoop(NodeRuntime runtime, NodeConfig config, RaftOptions raftOptions, PartitionOptions partitionOptions) {
@@ -39,8 +39,8 @@ final class StorageLoop implements AutoCloseable {
         this.raftHost = new DefaultRaftHost(runtime, config.name(), config.address(), view::findAddress, raftOptions);
         this.partitions = new PartitionHost(runtime, view, raftHost, store, partitionOptions);
         this.placement = new PlacementAgent(runtime, view, raftHost, partitions::getRequestCount);
-        this.waivers = new WaiverService(config.name(), raftHost);
-        waivers.registerHandlers(runtime.getRpc());
+        this.consents = new ElectionConsentService(config.name(), raftHost);
+        consents.registerHandlers(runtime.getRpc());
     }
 
     /** Returns the loop's handle of the state store, which all loops share. */

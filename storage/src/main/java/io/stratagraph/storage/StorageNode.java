@@ -3,6 +3,8 @@ package io.stratagraph.storage;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.backup.BackupMethods;
 import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.ElectionConsentProtocol;
+import io.stratagraph.protocol.cluster.ElectionConsentProtocol.Inventory;
 import io.stratagraph.protocol.cluster.IdentityFile;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.MetadataProtocol.Heartbeat;
@@ -10,8 +12,6 @@ import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeStatus;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
 import io.stratagraph.protocol.cluster.PeerMonitor;
-import io.stratagraph.protocol.cluster.WaiverProtocol;
-import io.stratagraph.protocol.cluster.WaiverProtocol.Inventory;
 import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.transaction.TransactionKey;
 import io.stratagraph.protocol.transaction.TransactionStatus;
@@ -202,7 +202,7 @@ public final class StorageNode implements AutoCloseable {
 
     /** Serves the requests that concern all loops. */
     private void registerHandlers(Rpc rpc) {
-        rpc.register(WaiverProtocol.GET_INVENTORY, (_, _) -> collectInventory());
+        rpc.register(ElectionConsentProtocol.GET_INVENTORY, (_, _) -> collectInventory());
         rpc.register(
                 MetadataProtocol.GET_FEATURE_VERSION,
                 (_, _) -> CompletableFuture.completedFuture(
@@ -244,7 +244,7 @@ public final class StorageNode implements AutoCloseable {
     }
 
     private CompletableFuture<Inventory> collectInventory() {
-        return callLoops(loop -> CompletableFuture.completedFuture(loop.waivers.createInventory()))
+        return callLoops(loop -> CompletableFuture.completedFuture(loop.consents.createInventory()))
                 .thenApply(parts -> new Inventory(
                         config.name(),
                         parts.stream().flatMap(part -> part.replicas().stream()).toList(),

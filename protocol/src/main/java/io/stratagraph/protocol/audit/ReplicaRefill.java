@@ -5,8 +5,8 @@ import io.stratagraph.protocol.audit.GraphAuditMethods.DiscardRequest;
 import io.stratagraph.protocol.audit.ReplicaReport.Digest;
 import io.stratagraph.protocol.audit.ReplicaReport.Mismatch;
 import io.stratagraph.protocol.cluster.ClusterView;
-import io.stratagraph.protocol.cluster.WaiverProtocol;
-import io.stratagraph.protocol.cluster.WaiverProtocol.Replica;
+import io.stratagraph.protocol.cluster.ElectionConsentProtocol;
+import io.stratagraph.protocol.cluster.ElectionConsentProtocol.Replica;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.RpcException;
@@ -108,7 +108,7 @@ final class ReplicaRefill {
 
     @SuppressWarnings("NullAway") // null is the only value of Void.
     private CompletableFuture<Optional<Replica>> fetchCompleteReplica(String node) {
-        return callNode(node, WaiverProtocol.GET_INVENTORY, null)
+        return callNode(node, ElectionConsentProtocol.GET_INVENTORY, null)
                 .thenApply(inventory -> inventory.replicas().stream()
                         .filter(replica -> replica.partition() == partition
                                 && replica.nodeName().equals(node)

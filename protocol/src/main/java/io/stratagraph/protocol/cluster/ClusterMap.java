@@ -173,7 +173,7 @@ public record ClusterMap(
     }
 
     /** Returns the nodes that are lost or removed. */
-    public List<String> listExpelledNames() {
+    public List<String> listDecommissionedNames() {
         return decommissions.stream()
                 .filter(decommission -> decommission.state() != Decommission.State.DRAINING)
                 .map(Decommission::nodeName)

@@ -50,7 +50,7 @@ public final class ClusterView implements AutoCloseable {
     private final TransactionIds transactionIds = new TransactionIds();
     private final PartitionRouter router;
     private final ClusterSelector selector;
-    private final ExpelledNodes expelledNodes;
+    private final DecommissionedNodes decommissionedNodes;
     private final NodeReadiness readiness;
     private final List<Consumer<ClusterMap>> listeners = new ArrayList<>();
     private final NodeAddresses addresses;
@@ -73,7 +73,7 @@ public final class ClusterView implements AutoCloseable {
         this.timestamps = new TimestampClient(runtime, this);
         this.router = new PartitionRouter(runtime, this);
         this.selector = new ClusterSelector(runtime, config);
-        this.expelledNodes = new ExpelledNodes(runtime, this);
+        this.decommissionedNodes = new DecommissionedNodes(runtime, this);
         this.readiness = new NodeReadiness(runtime.getLoop(), config);
         runtime.getRpc().getMembership().addRefusalListener(runtime.getLoop(), peer -> {
             if (!isReady()) {
@@ -98,7 +98,7 @@ public final class ClusterView implements AutoCloseable {
         runtime.getRpc()
                 .registerOneWay(
                         RecoveryMethods.ANNOUNCE_REPLICAS, (_, replicas) -> onReplicasAnnounced(replicas.nodes()));
-        expelledNodes.registerHandler(config.name());
+        decommissionedNodes.registerHandler(config.name());
         collectHeartbeat(heartbeatSupplier);
     }
 
@@ -188,7 +188,7 @@ public final class ClusterView implements AutoCloseable {
     public void followMap(ClusterMap newerMap) {
         requiredMapVersion = newerMap.version();
         if (map.version() < requiredMapVersion) {
-            ignoreExpelledNodes(newerMap);
+            ignoreDecommissionedNodes(newerMap);
             addReplicaHints(newerMap.nodes().stream()
                     .filter(node -> newerMap.metadata().replicas().contains(node.name()))
                     .toList());
@@ -356,49 +356,49 @@ public final class ClusterView implements AutoCloseable {
     }
 
     private void onReplicasAnnounced(List<NodeInfo> nodes) {
-        if (nodes.stream().anyMatch(node -> isExpelled(node.name()))) {
-            expelledNodes.notifyExpelled(nodes.stream()
-                    .map(node -> new ExpelledNodes.Target(node.name(), node.address()))
+        if (nodes.stream().anyMatch(node -> isDecommissioned(node.name()))) {
+            decommissionedNodes.notifyDecommissioned(nodes.stream()
+                    .map(node -> new DecommissionedNodes.Target(node.name(), node.address()))
                     .toList());
         }
         addReplicaHints(nodes);
     }
 
     /** Until the next map arrives, ignores the nodes that {@code knownMap} lists as lost or removed. */
-    public void ignoreExpelledNodes(ClusterMap knownMap) {
-        ignoreExpelledNodes(ExpelledNodes.NameList.of(knownMap));
+    public void ignoreDecommissionedNodes(ClusterMap knownMap) {
+        ignoreDecommissionedNodes(DecommissionedNodes.NameList.of(knownMap));
     }
 
-    void ignoreExpelledNodes(ExpelledNodes.NameList list) {
-        expelledNodes.update(list);
+    void ignoreDecommissionedNodes(DecommissionedNodes.NameList list) {
+        decommissionedNodes.update(list);
     }
 
-    boolean isExpelled(String nodeName) {
-        return expelledNodes.contains(nodeName);
+    boolean isDecommissioned(String nodeName) {
+        return decommissionedNodes.contains(nodeName);
     }
 
-    /** Returns a sentence for an error message if no running voter has confirmed that configured voters are expelled. */
+    /** Returns a sentence for an error message if no running voter has confirmed that configured voters are decommissioned. */
     String describeIgnoredVoters() {
         List<String> names = config.metadataVoters().keySet().stream()
-                .filter(this::isExpelled)
+                .filter(this::isDecommissioned)
                 .toList();
         return names.isEmpty()
-                        || (map.isPlaced() && !expelledNodes.hasDispute())
+                        || (map.isPlaced() && !decommissionedNodes.hasDispute())
                         || config.node().role() == NodeRole.STORAGE
                 ? ""
                 : " Node=%s ignores the decommissioned nodes=%s. Only if all storage disks were restored from copies older than that decommission: stop it, delete %sfiles/expelled-nodes in its data directory, and start it."
                         .formatted(config.name(), names, config.node().role() == NodeRole.FRONT ? "front/" : "");
     }
 
-    /** An expelled node may lead a metadata partition that has lost the decommission, and so keep this view from a leader. */
-    void notifyExpelledNodes() {
-        List<ExpelledNodes.Target> targets = new ArrayList<>();
-        addresses.forEach((name, address) -> targets.add(new ExpelledNodes.Target(name, address)));
-        expelledNodes.notifyExpelled(targets);
+    /** A decommissioned node may lead a metadata partition that has lost the decommission, and so keep this view from a leader. */
+    void notifyDecommissionedNodes() {
+        List<DecommissionedNodes.Target> targets = new ArrayList<>();
+        addresses.forEach((name, address) -> targets.add(new DecommissionedNodes.Target(name, address)));
+        decommissionedNodes.notifyDecommissioned(targets);
     }
 
     void onLeaderConfirmed() {
-        expelledNodes.clearDispute();
+        decommissionedNodes.clearDispute();
     }
 
     /** Adds nodes that are said to hold the metadata partition to those that are asked for a timestamp. */
@@ -435,7 +435,7 @@ public final class ClusterView implements AutoCloseable {
         Set<String> candidates = new LinkedHashSet<>(config.metadataVoters().keySet());
         candidates.addAll(map.metadata().replicas());
         candidates.addAll(hintedReplicas);
-        candidates.removeIf(this::isExpelled);
+        candidates.removeIf(this::isDecommissioned);
         return candidates;
     }
 
@@ -474,7 +474,7 @@ public final class ClusterView implements AutoCloseable {
         LOG.debug("Installing cluster map version={}", newMap.version());
         addresses.update(map, newMap, reachedNodes);
         map = newMap;
-        ignoreExpelledNodes(newMap);
+        ignoreDecommissionedNodes(newMap);
         hintedReplicas.clear();
         if (newMap.isPlaced()) {
             router.update(newMap);

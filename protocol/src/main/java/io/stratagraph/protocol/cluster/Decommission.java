@@ -9,7 +9,7 @@ public record Decommission(String nodeName, State state) {
     public enum State {
         /** The node runs, and its replicas are being moved. */
         DRAINING,
-        /** The node is gone for good: its votes are waived, and its replicas are being rebuilt. */
+        /** The node is gone for good: no election waits for it, and its replicas are being rebuilt. */
         LOST,
         /** The node holds no replica and is no longer a member. */
         REMOVED

@@ -1,8 +1,8 @@
 package io.stratagraph.protocol.cluster;
 
-import io.stratagraph.protocol.cluster.WaiverProtocol.Inventory;
-import io.stratagraph.protocol.cluster.WaiverProtocol.Replica;
-import io.stratagraph.protocol.cluster.WaiverProtocol.Waiver;
+import io.stratagraph.protocol.cluster.ElectionConsentProtocol.ElectionConsent;
+import io.stratagraph.protocol.cluster.ElectionConsentProtocol.Inventory;
+import io.stratagraph.protocol.cluster.ElectionConsentProtocol.Replica;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.Rpc;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MajorityRecovery {
     private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-    /** Keeps a poll shorter than the life of a waiver. */
+    /** Keeps a poll shorter than the life of a consent. */
     private static final long RELAY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private static final int RELAYS_PER_ZONE = 2;
@@ -68,7 +68,7 @@ public final class MajorityRecovery {
         return round.collectInventories().thenCompose(_ -> round.reviewLoss(round.assessPartitions(false), false));
     }
 
-    /** Sends the waivers that {@code request} allows. Never fails. */
+    /** Sends the consents that {@code request} allows. Never fails. */
     public CompletableFuture<Progress> poll(Request request) {
         Round round = new Round(request);
         return round.collectInventories().thenCompose(_ -> round.resumePartitions());
@@ -154,33 +154,33 @@ public final class MajorityRecovery {
                             .handle((name, _) -> node.name().equals(name));
         }
 
-        Progress assessPartitions(boolean sendsWaivers) {
-            List<String> expelledNodes = map.listExpelledNames();
+        Progress assessPartitions(boolean sendsConsents) {
+            List<String> decommissionedNodes = map.listDecommissionedNames();
             Map<Outage, List<Integer>> partitionsByOutage = new LinkedHashMap<>();
             for (int partition : map.listGroupIds()) {
                 List<String> placedNodes = map.getPlacement(partition).replicas();
-                PartitionSurvey survey = new PartitionSurvey(
+                PartitionDiagnosis diagnosis = new PartitionDiagnosis(
                         partition, map.isPlaced() ? placedNodes : listMetadataVoters(), inventories, hasStoredMap);
                 if (partition != ClusterMap.METADATA_PARTITION
                         && !request.lostNodes().isEmpty()
                         && Collections.disjoint(request.lostNodes(), placedNodes)
-                        && Collections.disjoint(request.lostNodes(), survey.getVoters())) {
+                        && Collections.disjoint(request.lostNodes(), diagnosis.getVoters())) {
                     continue;
                 }
-                Outage outage = survey.findOutage(request.lostNodes(), expelledNodes);
+                Outage outage = diagnosis.findOutage(request.lostNodes(), decommissionedNodes);
                 if (outage == null
-                        && sendsWaivers
+                        && sendsConsents
                         && partition == ClusterMap.METADATA_PARTITION
                         && !(isMapCurrent && map.isPlaced())) {
                     outage = new Outage(List.of(partition), Outage.Cause.MAP_MISSING, listSilentLeader(), List.of());
                 }
                 if (outage != null) {
-                    outage = includeUnlistedNodes(outage, expelledNodes);
+                    outage = includeUnlistedNodes(outage, decommissionedNodes);
                     partitionsByOutage
                             .computeIfAbsent(outage.withPartitions(List.of()), _ -> new ArrayList<>())
                             .add(partition);
-                    if (sendsWaivers && (isMapCurrent || partition == ClusterMap.METADATA_PARTITION)) {
-                        sendWaivers(survey, outage, expelledNodes);
+                    if (sendsConsents && (isMapCurrent || partition == ClusterMap.METADATA_PARTITION)) {
+                        sendConsents(diagnosis, outage, decommissionedNodes);
                     }
                 }
             }
@@ -217,13 +217,13 @@ public final class MajorityRecovery {
         }
 
         /** The lost entries may have moved the metadata partition to any node, where it may even have resumed already. */
-        private Outage includeUnlistedNodes(Outage outage, List<String> expelledNodes) {
+        private Outage includeUnlistedNodes(Outage outage, List<String> decommissionedNodes) {
             if (outage.cause() != Outage.Cause.MAJORITY_LOST
                     || !outage.partitions().contains(ClusterMap.METADATA_PARTITION)) {
                 return outage;
             }
             List<String> unreachableNodes = askedNodes.keySet().stream()
-                    .filter(name -> !inventories.containsKey(name) && !expelledNodes.contains(name))
+                    .filter(name -> !inventories.containsKey(name) && !decommissionedNodes.contains(name))
                     .sorted()
                     .toList();
             return unreachableNodes.stream()
@@ -248,23 +248,23 @@ public final class MajorityRecovery {
                     .orElse(List.copyOf(view.getConfig().metadataVoters().keySet()));
         }
 
-        private void sendWaivers(PartitionSurvey survey, Outage outage, List<String> expelledNodes) {
-            Map<String, Waiver> waivers = switch (outage.cause()) {
+        private void sendConsents(PartitionDiagnosis diagnosis, Outage outage, List<String> decommissionedNodes) {
+            Map<String, ElectionConsent> consents = switch (outage.cause()) {
                 case RESUMING, MINORITY_UNREACHABLE ->
-                    survey.createWaiver(Stream.concat(request.lostNodes().stream(), expelledNodes.stream())
+                    diagnosis.createConsent(Stream.concat(request.lostNodes().stream(), decommissionedNodes.stream())
                             .toList());
                 case MAJORITY_LOST ->
                     request.acceptedPartitions().containsAll(outage.partitions())
-                            ? survey.createDataLossWaiver(chooseEpoch())
+                            ? diagnosis.createDataLossConsent(chooseEpoch())
                             : Map.of();
                 case MAP_MISSING, MAJORITY_UNREACHABLE, LAST_REPLICA_UNREACHABLE, UNRECOVERABLE -> Map.of();
             };
-            waivers.forEach((name, waiver) -> {
+            consents.forEach((name, consent) -> {
                 NodeAddress relay = relays.get(name);
                 if (relay == null) {
-                    rpc.send(getAddress(name), WaiverProtocol.WAIVE_VOTERS, waiver);
+                    rpc.send(getAddress(name), ElectionConsentProtocol.GIVE_CONSENT, consent);
                 } else {
-                    Forwarding.send(rpc, relay, name, WaiverProtocol.WAIVE_VOTERS, waiver);
+                    Forwarding.send(rpc, relay, name, ElectionConsentProtocol.GIVE_CONSENT, consent);
                 }
             });
         }
@@ -289,7 +289,7 @@ public final class MajorityRecovery {
             addresses.forEach((name, address) -> {
                 if (!inventories.containsKey(name) && !address.equals(askedNodes.put(name, address))) {
                     names.add(name);
-                    calls.add(callNode(name, WaiverProtocol.GET_INVENTORY, inventory -> {
+                    calls.add(callNode(name, ElectionConsentProtocol.GET_INVENTORY, inventory -> {
                         if (inventory.nodeName().equals(name)) {
                             inventories.put(name, inventory);
                         }
@@ -306,7 +306,8 @@ public final class MajorityRecovery {
             List<CompletableFuture<Void>> calls = new ArrayList<>();
             for (String name : names) {
                 for (NodeAddress relay : inventories.containsKey(name) ? List.<NodeAddress>of() : relayAddresses) {
-                    calls.add(Forwarding.call(rpc, relay, name, WaiverProtocol.GET_INVENTORY, null, RELAY_TIMEOUT_NANOS)
+                    calls.add(Forwarding.call(
+                                    rpc, relay, name, ElectionConsentProtocol.GET_INVENTORY, null, RELAY_TIMEOUT_NANOS)
                             .thenAccept(inventory -> {
                                 if (inventory.nodeName().equals(name)
                                         && inventories.putIfAbsent(name, inventory) == null) {
@@ -335,7 +336,7 @@ public final class MajorityRecovery {
         private CompletableFuture<Void> fetchMap() {
             return listReplicas()
                     .filter(replica -> replica.partition() == ClusterMap.METADATA_PARTITION && replica.isServing())
-                    .filter(replica -> !view.isExpelled(replica.nodeName()))
+                    .filter(replica -> !view.isDecommissioned(replica.nodeName()))
                     .max(Replica.LOG_ORDER)
                     .map(leader -> fetchLeaderMap(leader.nodeName()))
                     .orElseGet(this::fetchStoredMaps);

@@ -35,8 +35,9 @@ public final class RecoveryMethods {
             .withWorkClass(WorkClass.COMMIT);
 
     /** Tells the named node that it was decommissioned, since it may know no current member. One-way, from feature version 3. */
-    public static final RpcMethod<String, Void> EXPEL_NODE =
-            RpcMethod.of(33, "recovery.expelNode", String.class, Void.class).withWorkClass(WorkClass.COMMIT);
+    public static final RpcMethod<String, Void> REPORT_DECOMMISSION = RpcMethod.of(
+                    33, "recovery.reportDecommission", String.class, Void.class)
+            .withWorkClass(WorkClass.COMMIT);
 
     /**
      * Returns the partitions whose lost commits wait for the operator's consent, and gives it if the request has all of them. The

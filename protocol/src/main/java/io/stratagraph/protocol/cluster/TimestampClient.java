@@ -250,7 +250,7 @@ final class TimestampClient {
             int spareCount = batch.failedRoundCount > 0 ? 0 : (knownVoters.size() - 1) / 2;
             for (String name : replicas) {
                 NodeAddress address = view.findAddress(name);
-                if (address == null || view.isExpelled(name) || (isLateFollower(name) && spareCount-- > 0)) {
+                if (address == null || view.isDecommissioned(name) || (isLateFollower(name) && spareCount-- > 0)) {
                     continue;
                 }
                 unreachedNames.add(name);
@@ -352,7 +352,7 @@ final class TimestampClient {
                     if (grant != null
                             && !isSuperseded(grant)
                             && isConfirmed(grant, reply.response.term())
-                            && !view.isExpelled(reply.nodeName)
+                            && !view.isDecommissioned(reply.nodeName)
                             && view.admitsFormat(grant.map())) {
                         acceptGrant(reply.nodeName, grant);
                         return;
@@ -427,7 +427,7 @@ final class TimestampClient {
                 loop.schedule(batch.backOff(MIN_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS), new Round(batch)::start);
                 return;
             }
-            view.notifyExpelledNodes();
+            view.notifyDecommissionedNodes();
             finishBatch(batch);
             StratagraphException error = StratagraphException.retryable(
                     "The metadata partition has no confirmed leader: of voters=%s, only %s responded. `cluster status` says what to do.%s"

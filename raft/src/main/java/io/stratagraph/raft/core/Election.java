@@ -10,7 +10,7 @@ import java.util.function.Predicate;
  * The tally of one pre-vote or vote.
  *
  * <p>An active candidate wins with a majority of active voters. Any candidate wins a unanimous election: every voter
- * that is not waived grants its vote under the incarnation that it reported in the pre-vote. All those incarnations
+ * that is not omitted grants its vote under the incarnation that it reported in the pre-vote. All those incarnations
  * were therefore alive when the vote began, and an old disk cannot outvote a current one.
  */
 final class Election {

@@ -29,7 +29,7 @@ final class Elector {
     private final Replica replica;
     private final ReplicaLog log;
     private final ReplicaEffects effects;
-    private final Waivers waivers;
+    private final ElectionConsents consents;
 
     private @Nullable Election election;
 
@@ -52,8 +52,8 @@ final class Elector {
     /** How long the last vote took to sync. A candidate expects the voters' disks to be as slow as its own. */
     private int voteSyncTicks;
 
-    Elector(Replica replica, ReplicaLog log, ReplicaEffects effects, Waivers waivers) {
-        this.waivers = waivers;
+    Elector(Replica replica, ReplicaLog log, ReplicaEffects effects, ElectionConsents consents) {
+        this.consents = consents;
         this.replica = replica;
         this.log = log;
         this.effects = effects;
@@ -147,7 +147,7 @@ final class Elector {
         boolean isCurrent = survivors.term() == replica.getTerm()
                 && incarnations.getOrDefault(replica.getName(), Message.ANY_INCARNATION) == replica.getIncarnation()
                 && replica.getConfiguration().voters().stream()
-                        .allMatch(voter -> incarnations.containsKey(voter) || waivers.isSilent(voter));
+                        .allMatch(voter -> incarnations.containsKey(voter) || consents.isSilent(voter));
         if (isCurrent && !hasLeader() && epoch > Terms.getEpoch(replica.getTerm()) && epoch <= Terms.MAX_EPOCH) {
             GroupConfiguration configuration = new GroupConfiguration(List.copyOf(incarnations.keySet()), List.of());
             campaignTick = currentTick + Timing.MAX_PRE_VOTE_RETRY_TICKS;
@@ -251,7 +251,7 @@ final class Elector {
 
     /**
      * Starts a pre-vote or repeats its requests. Grants are kept across repeats, so slow voters still count. Those of silent
-     * voters are discarded, because a waiver is valid only if the grants are exactly those of its survivors.
+     * voters are discarded, because a consent is valid only if the grants are exactly those of its survivors.
      */
     private void sendPreVote() {
         hasLeaderContact = false;
@@ -263,7 +263,7 @@ final class Elector {
         Election preVote = election != null && election.isPreVote()
                 ? election
                 : Election.createPreVote(replica.getTerm() + 1, replica.getConfiguration());
-        preVote.discardGrants(waivers::isSilent);
+        preVote.discardGrants(consents::isSilent);
         startPreVote(preVote);
     }
 
@@ -335,7 +335,7 @@ final class Elector {
         }
     }
 
-    /** A waiver never helps to create a group, since the waived voter may be the only one that knows it exists. */
+    /** A consent never helps to create a group, since the omitted voter may be the only one that knows it exists. */
     private void startUnanimousVoteIfComplete(Election preVote) {
         Map<String, Long> incarnations = preVote.getGrantedIncarnations();
         boolean isCreation = log.getLastIndex() == 0 && Terms.getEpoch(preVote.getTerm()) == 0;
@@ -343,8 +343,8 @@ final class Elector {
                 && preVote.getConfiguration().voters().stream()
                         .filter(voter -> !incarnations.containsKey(voter))
                         .allMatch(voter -> isCreation
-                                ? waivers.isLost(voter)
-                                : waivers.isWaived(voter, replica.getTerm(), incarnations));
+                                ? consents.isLost(voter)
+                                : consents.mayOmit(voter, replica.getTerm(), incarnations));
         if (isComplete && (isCreation || !preVote.isMajorityLost())) {
             int skippedTermCount = isCreation || preVote.hasActiveMajority()
                     ? 0

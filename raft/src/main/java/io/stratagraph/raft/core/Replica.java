@@ -40,7 +40,7 @@ public final class Replica {
     private final GroupConfiguration initialConfiguration;
     private final ReplicaLog log;
     private final ReplicaEffects effects;
-    private final Waivers waivers = new Waivers();
+    private final ElectionConsents consents = new ElectionConsents();
     private final LagMonitor storeLag = new LagMonitor(Timing.MAX_STORE_LAG_TICKS);
     private final LagMonitor applyLag = new LagMonitor(Timing.MAX_APPLY_LAG_TICKS);
     private final HistoryCheck history;
@@ -105,7 +105,7 @@ public final class Replica {
                 mayBootstrap ? new GroupConfiguration(initialVoters, List.of()) : GroupConfiguration.EMPTY;
         reloadMembers();
         this.history = new HistoryCheck(this, log);
-        this.elector = new Elector(this, log, effects, waivers);
+        this.elector = new Elector(this, log, effects, consents);
     }
 
     /**
@@ -171,13 +171,13 @@ public final class Replica {
                 }
             }
             case VoteRequest request -> {
-                waivers.recordMessage(sender);
+                consents.recordMessage(sender);
                 if (isAddressed || message.toIncarnation() == Message.ANY_INCARNATION) {
                     elector.onVoteRequest(sender, message, request);
                 }
             }
             case VoteResponse response -> {
-                waivers.recordMessage(sender);
+                consents.recordMessage(sender);
                 if (isAddressed) {
                     elector.onVoteResponse(sender, message, response);
                 }
@@ -196,7 +196,7 @@ public final class Replica {
     }
 
     public void tick(boolean isHeartbeatTick) {
-        waivers.tick();
+        consents.tick();
         measureLag();
         if (leader != null) {
             leader.tick(isHeartbeatTick);
@@ -258,11 +258,11 @@ public final class Replica {
     }
 
     public void declareVoterLost(String nodeName) {
-        waivers.declareLost(nodeName);
+        consents.declareLost(nodeName);
     }
 
-    public void waiveVoter(String nodeName, Survivors survivors) {
-        waivers.addWaiver(nodeName, survivors);
+    public void consentToOmitVoter(String nodeName, Survivors survivors) {
+        consents.addConsent(nodeName, survivors);
         elector.repeatPreVote();
     }
 

@@ -34,11 +34,11 @@ public final class Timing {
     /** A resumed replica waits this much longer for its first campaign, so that a voter with compiled code and a filled cache wins. */
     static final int RESUME_DELAY_TICKS = MAX_ACTIVE_PRE_VOTE_RETRY_TICKS + 2;
 
-    /** A voter that has sent nothing for this long can be waived. */
+    /** A voter that has sent nothing for this long can be omitted. */
     static final int SILENT_VOTER_TICKS = 3 * MAX_PRE_VOTE_RETRY_TICKS;
 
-    /** A waiver expires after this long, unless the operator's command renews it. */
-    static final int WAIVER_TICKS = 60;
+    /** A consent expires after this long, unless the operator's command renews it. */
+    static final int CONSENT_TICKS = 60;
 
     /** Base of the time for which a candidate waits for votes after its own vote is durable. */
     static final int VOTE_TICKS = 3;

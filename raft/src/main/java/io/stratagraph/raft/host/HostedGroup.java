@@ -252,8 +252,8 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
     }
 
     @Override
-    public void waiveVoter(String nodeName, Survivors survivors) {
-        replica.waiveVoter(nodeName, survivors);
+    public void consentToOmitVoter(String nodeName, Survivors survivors) {
+        replica.consentToOmitVoter(nodeName, survivors);
     }
 
     @Override

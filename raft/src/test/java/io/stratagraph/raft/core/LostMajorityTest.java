@@ -67,11 +67,11 @@ class LostMajorityTest {
     }
 
     @Test
-    void waiverNeverLeavesMinorityOrEmptyDisk() {
+    void consentNeverLeavesMinorityOrEmptyDisk() {
         restartEmpty("A");
         for (String running : List.of("B", "BA")) {
             group.run(running);
-            group.getReplica("B").waiveVoter("L", group.describeSurvivors(running));
+            group.getReplica("B").consentToOmitVoter("L", group.describeSurvivors(running));
             group.getReplica("B").declareVoterLost("A");
             group.run(running);
             assertThat(group.findLeaders("AB")).isEmpty();
@@ -79,26 +79,26 @@ class LostMajorityTest {
     }
 
     @Test
-    void waiverIsVoidAfterRemainingVoterRestarts() {
+    void consentIsVoidAfterRemainingVoterRestarts() {
         group.restart("A", group.copyDisk("A"));
         group.run("AB");
         Survivors outdated = group.describeSurvivors("BA");
         group.restart("A", group.copyDisk("A"));
-        group.getReplica("B").waiveVoter("L", outdated);
+        group.getReplica("B").consentToOmitVoter("L", outdated);
         group.getReplica("B").acceptDataLoss(outdated, 1);
         group.run("AB");
         assertThat(group.findLeaders("AB")).isEmpty();
 
         List.of("AB", "BA")
-                .forEach(names ->
-                        group.getReplica(names.substring(0, 1)).waiveVoter("L", group.describeSurvivors(names)));
+                .forEach(names -> group.getReplica(names.substring(0, 1))
+                        .consentToOmitVoter("L", group.describeSurvivors(names)));
         group.run("AB");
         assertThat(group.findLeaders("AB")).hasSize(1);
         assertThat(group.getReplica("B").getConfiguration().voters()).hasSize(3);
     }
 
     @Test
-    void waiverAppliesToVoterThatGrantedPreVoteBeforeItFailed() {
+    void consentAppliesToVoterThatGrantedPreVoteBeforeItFailed() {
         ScriptedGroup restarted = new ScriptedGroup("LABCD");
         restarted.dropMessages();
         List.of("A", "B", "C", "D").forEach(name -> restarted.restart(name, restarted.copyDisk(name)));
@@ -107,16 +107,17 @@ class LostMajorityTest {
         assertThat(restarted.findLeaders("ABCD")).isEmpty();
 
         List.of("L", "D")
-                .forEach(name -> restarted.getReplica("A").waiveVoter(name, restarted.describeSurvivors("ABC")));
+                .forEach(
+                        name -> restarted.getReplica("A").consentToOmitVoter(name, restarted.describeSurvivors("ABC")));
         restarted.run("ABC");
         assertThat(restarted.findLeaders("ABC")).containsExactly("A");
     }
 
     @Test
-    void waiverAndAcceptanceExpire() {
+    void consentAndAcceptanceExpire() {
         group.restart("A", group.copyDisk("A"));
         group.run("B");
-        group.getReplica("B").waiveVoter("L", group.describeSurvivors("BA"));
+        group.getReplica("B").consentToOmitVoter("L", group.describeSurvivors("BA"));
         group.getReplica("B").acceptDataLoss(group.describeSurvivors("BA"), 1);
         group.run("B");
         group.run("AB");
@@ -124,10 +125,11 @@ class LostMajorityTest {
     }
 
     @Test
-    void waiverLetsNoEmptyReplicasCreateGroup() {
+    void consentLetsNoEmptyReplicasCreateGroup() {
         restartEmpty("A", "B");
         group.run("AB");
-        List.of("A", "B").forEach(name -> group.getReplica(name).waiveVoter("L", group.describeSurvivors("AB")));
+        List.of("A", "B")
+                .forEach(name -> group.getReplica(name).consentToOmitVoter("L", group.describeSurvivors("AB")));
         group.run("AB");
         assertThat(group.findLeaders("AB")).isEmpty();
     }

@@ -163,7 +163,7 @@ final class MetadataLeader {
             throw StratagraphException.invalidRequest("name=%s belongs to a node with role=%s; choose another name"
                     .formatted(node.name(), registered.role()));
         }
-        if (isExpelled(map, node.name())) {
+        if (isDecommissioned(map, node.name())) {
             throw StratagraphException.invalidRequest(Decommission.describeRefusal(node.name()));
         }
         if (registered != null) {
@@ -179,7 +179,7 @@ final class MetadataLeader {
             }
             return CompletableFuture.completedFuture(map.version());
         }
-        return updateMap(current -> isExpelled(current, node.name())
+        return updateMap(current -> isDecommissioned(current, node.name())
                         ? current
                         : InitialPlacement.placeIfComplete(current.withNode(node), config))
                 .thenApply(ClusterMap::version);
@@ -246,7 +246,7 @@ final class MetadataLeader {
     private List<NodeReport> listMemberReports() {
         ClusterMap map = stateSupplier.get().map();
         return map.nodes().stream()
-                .filter(node -> !isExpelled(map, node.name()))
+                .filter(node -> !isDecommissioned(map, node.name()))
                 .map(placement::createReport)
                 .toList();
     }
@@ -288,8 +288,8 @@ final class MetadataLeader {
                 : replaceMap(map, next).thenCompose(ignored -> advanceDecommission(nodeName));
     }
 
-    private static boolean isExpelled(ClusterMap map, String nodeName) {
-        return map.listExpelledNames().contains(nodeName);
+    private static boolean isDecommissioned(ClusterMap map, String nodeName) {
+        return map.listDecommissionedNames().contains(nodeName);
     }
 
     private void announceReplicas() {

@@ -120,7 +120,7 @@ public final class MetadataService implements AutoCloseable {
     }
 
     private void openService() {
-        view.ignoreExpelledNodes(storedMap.getMap());
+        view.ignoreDecommissionedNodes(storedMap.getMap());
         view.addReplicaHints(directory.replicas());
         if (directory.mapVersion() == 0 && config.metadataVoters().containsKey(config.name())) {
             openReplica(List.copyOf(config.metadataVoters().keySet()));

@@ -3,10 +3,10 @@ package io.stratagraph.storage.metadata;
 import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.ElectionConsentProtocol;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampRequest;
 import io.stratagraph.protocol.cluster.Recovery;
-import io.stratagraph.protocol.cluster.WaiverProtocol;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
@@ -76,7 +76,7 @@ final class RunningVoterProbe {
             return CompletableFuture.completedFuture(true);
         }
         return runtime.getRpc()
-                .call(address, WaiverProtocol.GET_INVENTORY, null, CALL_TIMEOUT_NANOS)
+                .call(address, ElectionConsentProtocol.GET_INVENTORY, null, CALL_TIMEOUT_NANOS)
                 .thenApply(inventory -> inventory.replicas().stream()
                         .anyMatch(replica -> replica.partition() != ClusterMap.METADATA_PARTITION));
     }

@@ -31,8 +31,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Carries out placement on one storage node: steers the groups that it leads towards the cluster map, waives the votes
- * of lost nodes, reports its replicas, and hands off leadership before the node stops.
+ * Carries out placement on one storage node: steers the groups that it leads towards the cluster map, lets elections omit
+ * lost nodes, reports its replicas, and hands off leadership before the node stops.
  *
  * <p>Each step but the transfer from a slow node is chosen under a map that was fetched after the node became leader, so no leader undoes the work of an
  * earlier one that had a newer map.

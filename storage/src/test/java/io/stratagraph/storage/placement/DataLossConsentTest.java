@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class DataLossConsentTest {
     private static final int WRITE_SNAPSHOT_METHOD_ID = 3;
-    private static final int EXPEL_NODE_METHOD_ID = 33;
+    private static final int REPORT_DECOMMISSION_METHOD_ID = 33;
 
     private ElasticCluster cluster;
 
@@ -217,7 +217,7 @@ class DataLossConsentTest {
     }
 
     @Test
-    void waiverEndsWithItsCommand() {
+    void consentEndsWithItsCommand() {
         startCluster(3);
         cluster.machines.values().forEach(SimulatedNode::crash);
         cluster.startNode("storage3");
@@ -279,7 +279,7 @@ class DataLossConsentTest {
 
         cluster.simulation
                 .getNetwork()
-                .addInterceptor(message -> isNoticeLost && message.getMethod().id() == EXPEL_NODE_METHOD_ID);
+                .addInterceptor(message -> isNoticeLost && message.getMethod().id() == REPORT_DECOMMISSION_METHOD_ID);
         cluster.machines.get("storage3").kill();
         cluster.machines.get("storage4").kill();
         lostNames.forEach(cluster::startNodeWithoutDeferredResume);
@@ -306,7 +306,7 @@ class DataLossConsentTest {
 
         cluster.simulation
                 .getNetwork()
-                .addInterceptor(message -> message.getMethod().id() == EXPEL_NODE_METHOD_ID);
+                .addInterceptor(message -> message.getMethod().id() == REPORT_DECOMMISSION_METHOD_ID);
         memberNames.forEach(name -> cluster.machines.get(name).crash());
         front.crash();
         lostNames.forEach(cluster::startNodeWithoutDeferredResume);
@@ -384,7 +384,7 @@ class DataLossConsentTest {
         });
         cluster.simulation
                 .getNetwork()
-                .addInterceptor(message -> message.getMethod().id() == EXPEL_NODE_METHOD_ID
+                .addInterceptor(message -> message.getMethod().id() == REPORT_DECOMMISSION_METHOD_ID
                         && !message.getSource().equals(front));
 
         List.of("storage1", "storage2", "storage3", "storage4").forEach(cluster::startNode);

@@ -14,7 +14,7 @@ import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.Decommission;
-import io.stratagraph.protocol.cluster.ExpelledNodesFile;
+import io.stratagraph.protocol.cluster.DecommissionedNodesFile;
 import io.stratagraph.protocol.cluster.MajorityRecovery;
 import io.stratagraph.protocol.cluster.MajorityRecovery.Progress;
 import io.stratagraph.protocol.cluster.NodeConfig;
@@ -176,7 +176,7 @@ final class ElasticCluster {
     ClusterView startFront(SimulatedNode machine) {
         NodeRuntime runtime = machine.start();
         ClusterView frontView = new ClusterView(runtime, createConfig(machine, NodeRole.FRONT));
-        ExpelledNodesFile.loadInto(runtime, frontView).startRecording();
+        DecommissionedNodesFile.loadInto(runtime, frontView).startRecording();
         frontView.start(() -> NodeStatus.of(true));
         return frontView;
     }

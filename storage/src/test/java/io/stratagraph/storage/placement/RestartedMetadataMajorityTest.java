@@ -68,7 +68,7 @@ class RestartedMetadataMajorityTest {
         assertThat(view.isReady()).isFalse();
         memberNames.forEach(cluster::startNode);
         cluster.simulation.runUntil(view::isReady, Duration.ofSeconds(30));
-        assertThat(view.getMap().listExpelledNames()).containsExactlyInAnyOrderElementsOf(lostNames);
+        assertThat(view.getMap().listDecommissionedNames()).containsExactlyInAnyOrderElementsOf(lostNames);
     }
 
     @ParameterizedTest(name = "voterCount={0} isFinalized={1}")

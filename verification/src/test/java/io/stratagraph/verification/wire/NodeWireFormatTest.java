@@ -40,6 +40,15 @@ class NodeWireFormatTest {
             ReadCondition.class,
             SearchCondition.class);
 
+    /** Names are not sent, so they may change. Each released name, with the current one; longer names come first. */
+    private static final String[][] RENAMES = {
+        {"WaiverProtocol.Waiver", "ElectionConsentProtocol.ElectionConsent"},
+        {"WaiverProtocol", "ElectionConsentProtocol"},
+        {"waiveVoters", "giveElectionConsent"},
+        {"waivedVoters", "omittedVoters"},
+        {"recovery.expelNode", "recovery.reportDecommission"}
+    };
+
     @Test
     void messagesMatchTheirWireVersion() throws Exception {
         int version = (int) FieldUtils.readDeclaredStaticField(
@@ -62,7 +71,11 @@ class NodeWireFormatTest {
     @ValueSource(ints = {3, LAST_RELEASED_WIRE_VERSION})
     void keepsEveryReleasedLayout(int wireVersion) throws Exception {
         List<String> currentLines = describeMessages().lines().toList();
-        List<String> releasedLines = Files.readAllLines(Path.of("wire-format", "version-" + wireVersion + ".txt"));
+        String description = Files.readString(Path.of("wire-format", "version-" + wireVersion + ".txt"));
+        for (String[] rename : RENAMES) {
+            description = description.replace(rename[0], rename[1]);
+        }
+        List<String> releasedLines = description.lines().toList();
 
         assertThat(releasedLines)
                 .isNotEmpty()

@@ -3,7 +3,7 @@ package io.stratagraph.verification.simulator.cluster;
 import io.stratagraph.index.IndexNode;
 import io.stratagraph.model.VersionRange;
 import io.stratagraph.protocol.cluster.ClusterView;
-import io.stratagraph.protocol.cluster.ExpelledNodesFile;
+import io.stratagraph.protocol.cluster.DecommissionedNodesFile;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.cluster.NodeStatus;
@@ -163,7 +163,7 @@ public final class ClusterNode {
 
     private BooleanSupplier startFront(NodeRuntime runtime) {
         ClusterView view = new ClusterView(runtime, config);
-        ExpelledNodesFile.loadInto(runtime, view).startRecording();
+        DecommissionedNodesFile.loadInto(runtime, view).startRecording();
         front = new FrontProcess(
                 runtime, view, new TransactionManager(runtime, view, layout.forwardsIntents(), layout.readPolicy()));
         PeerMonitor peerMonitor = new PeerMonitor(runtime, view);

@@ -7,16 +7,17 @@ import java.util.List;
 import java.util.Map;
 
 /** The calls with which {@link MajorityRecovery} reaches storage nodes. They need no leader of any partition. */
-public final class WaiverProtocol {
+public final class ElectionConsentProtocol {
     public static final RpcMethod<Void, Inventory> GET_INVENTORY =
             RpcMethod.of(31, "getReplicaInventory", Void.class, Inventory.class).withWorkClass(WorkClass.COMMIT);
 
     /** One-way; the next inventory shows the effect. */
-    public static final RpcMethod<Waiver, Void> WAIVE_VOTERS = RpcMethod.of(32, "waiveVoters", Waiver.class, Void.class)
+    public static final RpcMethod<ElectionConsent, Void> GIVE_CONSENT = RpcMethod.of(
+                    32, "giveElectionConsent", ElectionConsent.class, Void.class)
             .withWorkClass(WorkClass.COMMIT)
-            .withPartition(Waiver::partition);
+            .withPartition(ElectionConsent::partition);
 
-    private WaiverProtocol() {}
+    private ElectionConsentProtocol() {}
 
     /**
      * The Raft replicas of one node.
@@ -62,6 +63,6 @@ public final class WaiverProtocol {
      *
      * @param dataLossEpoch 0 if a majority is intact; otherwise the epoch that begins with the receiver's log
      */
-    public record Waiver(
-            int partition, long term, Map<String, Long> incarnations, List<String> waivedVoters, long dataLossEpoch) {}
+    public record ElectionConsent(
+            int partition, long term, Map<String, Long> incarnations, List<String> omittedVoters, long dataLossEpoch) {}
 }

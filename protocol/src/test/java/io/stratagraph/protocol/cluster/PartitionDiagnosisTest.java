@@ -2,8 +2,8 @@ package io.stratagraph.protocol.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stratagraph.protocol.cluster.WaiverProtocol.Inventory;
-import io.stratagraph.protocol.cluster.WaiverProtocol.Replica;
+import io.stratagraph.protocol.cluster.ElectionConsentProtocol.Inventory;
+import io.stratagraph.protocol.cluster.ElectionConsentProtocol.Replica;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * One character describes each of the nodes a, b and c: a digit is the length of an intact log, {@code L} a serving leader,
  * {@code e} an empty disk, {@code s} a log without a state, {@code S} such a replica that leads, and {@code -} an unreachable node.
  */
-class PartitionSurveyTest {
+class PartitionDiagnosisTest {
     private static final List<String> NODES = List.of("a", "b", "c");
 
     @ParameterizedTest
@@ -39,7 +39,7 @@ class PartitionSurveyTest {
             ee-, c,  LAST_REPLICA_UNREACHABLE
             """)
     void namesTheCause(String states, String declaredNodes, String expected) {
-        Outage outage = createSurvey(states)
+        Outage outage = createDiagnosis(states)
                 .findOutage(NODES.stream().filter(declaredNodes::contains).toList(), List.of());
 
         assertThat(outage == null ? "none" : outage.cause().name()).isEqualTo(expected);
@@ -48,16 +48,16 @@ class PartitionSurveyTest {
     @ParameterizedTest
     @CsvSource({"35-, b", "e-1, c", "44e, a", "eee, a", "sss, a", "sse, c"})
     void resumesFromTheLongestLog(String states, String expectedNode) {
-        assertThat(createSurvey(states).createDataLossWaiver(1)).containsOnlyKeys(expectedNode);
+        assertThat(createDiagnosis(states).createDataLossConsent(1)).containsOnlyKeys(expectedNode);
     }
 
     @ParameterizedTest
     @CsvSource({"55-, 1", "555, 0"})
-    void waivesOnlyAnUnreachableVoter(String states, int expectedCount) {
-        assertThat(createSurvey(states).createWaiver(List.of("c"))).hasSize(expectedCount);
+    void omitsOnlyAnUnreachableVoter(String states, int expectedCount) {
+        assertThat(createDiagnosis(states).createConsent(List.of("c"))).hasSize(expectedCount);
     }
 
-    private static PartitionSurvey createSurvey(String states) {
+    private static PartitionDiagnosis createDiagnosis(String states) {
         Map<String, Inventory> inventories = new TreeMap<>();
         for (int index = 0; index < NODES.size(); index++) {
             String name = NODES.get(index);
@@ -66,7 +66,7 @@ class PartitionSurveyTest {
                 inventories.put(name, new Inventory(name, List.of(createReplica(name, state)), List.of()));
             }
         }
-        return new PartitionSurvey(0, NODES, inventories, true);
+        return new PartitionDiagnosis(0, NODES, inventories, true);
     }
 
     private static Replica createReplica(String name, char state) {

@@ -1,9 +1,9 @@
 package io.stratagraph.protocol.cluster;
 
+import io.stratagraph.protocol.cluster.ElectionConsentProtocol.ElectionConsent;
+import io.stratagraph.protocol.cluster.ElectionConsentProtocol.Inventory;
+import io.stratagraph.protocol.cluster.ElectionConsentProtocol.Replica;
 import io.stratagraph.protocol.cluster.Outage.Cause;
-import io.stratagraph.protocol.cluster.WaiverProtocol.Inventory;
-import io.stratagraph.protocol.cluster.WaiverProtocol.Replica;
-import io.stratagraph.protocol.cluster.WaiverProtocol.Waiver;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Concludes from the inventories of the reachable nodes why one partition does not serve, and how it can resume.
- * Performs no I/O. The inventories are not taken at one instant, so Raft checks every {@link Waiver} again.
+ * Performs no I/O. The inventories are not taken at one instant, so Raft checks every {@link ElectionConsent} again.
  */
-final class PartitionSurvey {
+final class PartitionDiagnosis {
     private final int partition;
     private final boolean hasMap;
     private final Map<String, Inventory> inventories;
@@ -37,7 +37,7 @@ final class PartitionSurvey {
     private final @Nullable Replica candidate;
 
     /** {@code inventories} are those of the reachable nodes, by name. {@code hasMap} says whether one of them has stored a map. */
-    PartitionSurvey(int partition, List<String> placedNodes, Map<String, Inventory> inventories, boolean hasMap) {
+    PartitionDiagnosis(int partition, List<String> placedNodes, Map<String, Inventory> inventories, boolean hasMap) {
         this.hasMap = hasMap;
         this.partition = partition;
         this.inventories = inventories;
@@ -74,12 +74,12 @@ final class PartitionSurvey {
      * Returns null if the partition serves, or if it is new and will be created without the unreachable nodes.
      *
      * @param declaredNodes the nodes that the operator's command declares lost if they are unreachable
-     * @param expelledNodes the nodes that the cluster map lists as lost or removed
+     * @param decommissionedNodes the nodes that the cluster map lists as lost or removed
      */
     @Nullable
-    Outage findOutage(Collection<String> declaredNodes, Collection<String> expelledNodes) {
+    Outage findOutage(Collection<String> declaredNodes, Collection<String> decommissionedNodes) {
         List<String> awaitedNodes = unreachableNodes.stream()
-                .filter(name -> !declaredNodes.contains(name) && !expelledNodes.contains(name))
+                .filter(name -> !declaredNodes.contains(name) && !decommissionedNodes.contains(name))
                 .toList();
         if (isServing() || (canBeCreated() && awaitedNodes.isEmpty())) {
             return null;
@@ -90,7 +90,7 @@ final class PartitionSurvey {
             cause = Cause.RESUMING;
         } else if (canBeCreated() || canResumeWithoutLoss()) {
             cause = Collections.disjoint(awaitedNodes, voters) ? Cause.RESUMING : Cause.MINORITY_UNREACHABLE;
-        } else if (!hasCompleteReplica() && !expelledNodes.containsAll(unreachableNodes)) {
+        } else if (!hasCompleteReplica() && !decommissionedNodes.containsAll(unreachableNodes)) {
             cause = Cause.LAST_REPLICA_UNREACHABLE;
         } else if (!awaitedNodes.isEmpty() && Collections.disjoint(declaredNodes, unreachableNodes)) {
             cause = Cause.MAJORITY_UNREACHABLE;
@@ -104,21 +104,22 @@ final class PartitionSurvey {
         return new Outage(List.of(partition), cause, unreachableNodes, emptyNodes);
     }
 
-    /** Returns, by receiver, the waiver of those {@code lostNodes} that are unreachable voters. Only one replica receives it, because a second candidate makes a unanimous election fail. */
-    Map<String, Waiver> createWaiver(Collection<String> lostNodes) {
-        List<String> waivedVoters = unreachableNodes.stream()
+    /** Returns, by receiver, the consent of those {@code lostNodes} that are unreachable voters. Only one replica receives it, because a second candidate makes a unanimous election fail. */
+    Map<String, ElectionConsent> createConsent(Collection<String> lostNodes) {
+        List<String> omittedVoters = unreachableNodes.stream()
                 .filter(lostNodes::contains)
                 .filter(voters::contains)
                 .toList();
-        if (candidate == null || waivedVoters.isEmpty()) {
+        if (candidate == null || omittedVoters.isEmpty()) {
             return Map.of();
         }
         return Map.of(
-                candidate.nodeName(), new Waiver(partition, candidate.term(), getVoterIncarnations(), waivedVoters, 0));
+                candidate.nodeName(),
+                new ElectionConsent(partition, candidate.term(), getVoterIncarnations(), omittedVoters, 0));
     }
 
-    /** Returns, by receiver, the waiver that starts {@code epoch}; none while a node may still open a longer log. */
-    Map<String, Waiver> createDataLossWaiver(long epoch) {
+    /** Returns, by receiver, the consent that starts {@code epoch}; none while a node may still open a longer log. */
+    Map<String, ElectionConsent> createDataLossConsent(long epoch) {
         // A receiver without a state discards its log, and is the candidate of the next poll.
         Replica receiver = candidate != null
                 ? candidate
@@ -128,7 +129,8 @@ final class PartitionSurvey {
         }
         Map<String, Long> incarnations = getVoterIncarnations();
         incarnations.put(receiver.nodeName(), receiver.incarnation());
-        return Map.of(receiver.nodeName(), new Waiver(partition, receiver.term(), incarnations, List.of(), epoch));
+        return Map.of(
+                receiver.nodeName(), new ElectionConsent(partition, receiver.term(), incarnations, List.of(), epoch));
     }
 
     private Map<String, Long> getVoterIncarnations() {

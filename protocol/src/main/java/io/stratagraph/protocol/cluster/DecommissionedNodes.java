@@ -17,19 +17,19 @@ import java.util.concurrent.TimeUnit;
  * <p>A decommission is undone if all storage disks return to copies from before it. A front server or index node outlives that,
  * so it compares its list with the stored maps of the remaining voters first.
  */
-final class ExpelledNodes {
+final class DecommissionedNodes {
     private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /**
      * The names apply only in {@code clusterId}, because a front server's directory may be reused for another cluster.
      *
-     * @param voters the replicas of the metadata partition that have the history in which the names are expelled
+     * @param voters the replicas of the metadata partition that have the history in which the names are decommissioned
      */
     record NameList(ClusterId clusterId, List<String> names, List<NodeInfo> voters) {
         static final NameList EMPTY = new NameList(ClusterId.UNASSIGNED, List.of(), List.of());
 
         static NameList of(ClusterMap map) {
-            List<String> names = map.listExpelledNames();
+            List<String> names = map.listDecommissionedNames();
             return names.isEmpty() ? EMPTY : new NameList(map.clusterId(), names, listVoters(map));
         }
     }
@@ -41,7 +41,7 @@ final class ExpelledNodes {
     private final ClusterView view;
     private NameList list = NameList.EMPTY;
 
-    /** The names of {@code list} that no stored map expels, in the last comparison that any voter responded to. */
+    /** The names of {@code list} that no stored map decommissions, in the last comparison that any voter responded to. */
     private List<String> disputedNames = List.of();
 
     /** Whether all voters responded to that comparison. One that is silent or has no map may still have the later history. */
@@ -49,20 +49,21 @@ final class ExpelledNodes {
 
     private boolean isComparing;
 
-    ExpelledNodes(NodeRuntime runtime, ClusterView view) {
+    DecommissionedNodes(NodeRuntime runtime, ClusterView view) {
         this.runtime = runtime;
         this.view = view;
     }
 
     private static List<NodeInfo> listVoters(ClusterMap map) {
-        List<String> expelledNames = map.listExpelledNames();
+        List<String> decommissionedNames = map.listDecommissionedNames();
         return map.nodes().stream()
-                .filter(node -> map.metadata().replicas().contains(node.name()) && !expelledNames.contains(node.name()))
+                .filter(node ->
+                        map.metadata().replicas().contains(node.name()) && !decommissionedNames.contains(node.name()))
                 .toList();
     }
 
     void registerHandler(String ownName) {
-        runtime.getRpc().registerOneWay(RecoveryMethods.EXPEL_NODE, (_, name) -> {
+        runtime.getRpc().registerOneWay(RecoveryMethods.REPORT_DECOMMISSION, (_, name) -> {
             if (name.equals(ownName)
                     && runtime.getRpc().getMembership().getClusterId().isAssigned()) {
                 runtime.failNode(Decommission.describeRefusal(name), null);
@@ -93,10 +94,10 @@ final class ExpelledNodes {
         return list.clusterId().equals(runtime.getRpc().getMembership().getClusterId());
     }
 
-    /** Tells those of {@code targets} that are expelled to exit, unless their decommission may have been undone. */
-    void notifyExpelled(List<Target> targets) {
+    /** Tells those of {@code targets} that are decommissioned to exit, unless their decommission may have been undone. */
+    void notifyDecommissioned(List<Target> targets) {
         if (view.getConfig().node().role() == NodeRole.STORAGE) {
-            targets.forEach(this::notifyIfExpelled);
+            targets.forEach(this::notifyIfDecommissioned);
         } else if (!isComparing && !list.names().isEmpty() && isOwnCluster()) {
             isComparing = true;
             NameList compared = list;
@@ -118,19 +119,19 @@ final class ExpelledNodes {
     }
 
     /** Without any map, only {@code targets} that have a leader must exit, since they could serve a new front server. */
-    private void applyStoredMaps(List<ClusterMap> responses, List<Target> targets, boolean hasExpelledLeader) {
+    private void applyStoredMaps(List<ClusterMap> responses, List<Target> targets, boolean hasDecommissionedLeader) {
         List<ClusterMap> maps = responses.stream()
                 .filter(map -> map.isPlaced() && map.clusterId().equals(list.clusterId()))
                 .toList();
         if (maps.isEmpty()) {
-            if (hasExpelledLeader) {
-                targets.forEach(this::notifyIfExpelled);
+            if (hasDecommissionedLeader) {
+                targets.forEach(this::notifyIfDecommissioned);
             }
             return;
         }
         disputedNames = list.names().stream()
-                .filter(name ->
-                        maps.stream().noneMatch(map -> map.listExpelledNames().contains(name)))
+                .filter(name -> maps.stream()
+                        .noneMatch(map -> map.listDecommissionedNames().contains(name)))
                 .toList();
         isDisputeUnanimous = maps.size() == responses.size();
         if (!view.getMap().isPlaced() || (isDisputeUnanimous && hasDispute())) {
@@ -139,7 +140,7 @@ final class ExpelledNodes {
         }
         targets.stream()
                 .filter(target -> !disputedNames.contains(target.name()))
-                .forEach(this::notifyIfExpelled);
+                .forEach(this::notifyIfDecommissioned);
     }
 
     private CompletableFuture<Boolean> fetchIsLeader(Target target) {
@@ -157,9 +158,9 @@ final class ExpelledNodes {
                 .exceptionally(_ -> ClusterMap.EMPTY);
     }
 
-    private void notifyIfExpelled(Target target) {
+    private void notifyIfDecommissioned(Target target) {
         if (contains(target.name())) {
-            runtime.getRpc().send(target.address(), RecoveryMethods.EXPEL_NODE, target.name());
+            runtime.getRpc().send(target.address(), RecoveryMethods.REPORT_DECOMMISSION, target.name());
         }
     }
 }

@@ -3,16 +3,16 @@ package io.stratagraph.protocol.cluster;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.MalformedDataException;
 import io.stratagraph.model.codec.typed.Codecs;
-import io.stratagraph.protocol.cluster.ExpelledNodes.NameList;
+import io.stratagraph.protocol.cluster.DecommissionedNodes.NameList;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
 import java.io.UncheckedIOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The file in which a front server or index node, which stores no cluster map, keeps the {@link ExpelledNodes} across a restart. */
-public final class ExpelledNodesFile {
-    private static final Logger LOG = LoggerFactory.getLogger(ExpelledNodesFile.class);
+/** The file in which a front server or index node, which stores no cluster map, keeps the {@link DecommissionedNodes} across a restart. */
+public final class DecommissionedNodesFile {
+    private static final Logger LOG = LoggerFactory.getLogger(DecommissionedNodesFile.class);
     private static final int FORMAT_VERSION = 1;
     private static final Codec<NameList> CODEC =
             Codecs.forType(NameList.class).withFormatVersion("expelled-nodes file", FORMAT_VERSION);
@@ -22,7 +22,7 @@ public final class ExpelledNodesFile {
     private NameList stored;
     private boolean isWriting;
 
-    private ExpelledNodesFile(NodeRuntime runtime, ClusterView view) {
+    private DecommissionedNodesFile(NodeRuntime runtime, ClusterView view) {
         this.view = view;
         this.file = new RecordFile<>(runtime, "expelled-nodes", CODEC);
         this.stored = readContent(file);
@@ -40,9 +40,9 @@ public final class ExpelledNodesFile {
     }
 
     /** Makes {@code view}, which must not have started, ignore the stored nodes until its first map arrives. */
-    public static ExpelledNodesFile loadInto(NodeRuntime runtime, ClusterView view) {
-        ExpelledNodesFile opened = new ExpelledNodesFile(runtime, view);
-        view.ignoreExpelledNodes(opened.stored);
+    public static DecommissionedNodesFile loadInto(NodeRuntime runtime, ClusterView view) {
+        DecommissionedNodesFile opened = new DecommissionedNodesFile(runtime, view);
+        view.ignoreDecommissionedNodes(opened.stored);
         return opened;
     }
 

@@ -7,11 +7,11 @@ import java.util.Map;
 import java.util.Set;
 
 /** The voters that one replica's unanimous elections do not wait for. A voter that sends messages is always awaited. */
-final class Waivers {
-    private record Waiver(Survivors survivors, long expiryTick) {}
+final class ElectionConsents {
+    private record ElectionConsent(Survivors survivors, long expiryTick) {}
 
     private final Set<String> lostVoters = new HashSet<>();
-    private final Map<String, Waiver> waivers = new HashMap<>();
+    private final Map<String, ElectionConsent> consents = new HashMap<>();
     private final Map<String, Long> lastMessageTicks = new HashMap<>();
     private long currentTick;
 
@@ -27,8 +27,8 @@ final class Waivers {
         lostVoters.add(voter);
     }
 
-    void addWaiver(String voter, Survivors survivors) {
-        waivers.put(voter, new Waiver(survivors, currentTick + Timing.WAIVER_TICKS));
+    void addConsent(String voter, Survivors survivors) {
+        consents.put(voter, new ElectionConsent(survivors, currentTick + Timing.CONSENT_TICKS));
     }
 
     boolean isLost(String voter) {
@@ -40,11 +40,11 @@ final class Waivers {
     }
 
     /** Returns whether a replica in {@code term} may hold an election among {@code incarnations}, without {@code voter}. */
-    boolean isWaived(String voter, long term, Map<String, Long> incarnations) {
-        Waiver waiver = waivers.get(voter);
-        boolean isValid = waiver != null
-                && currentTick < waiver.expiryTick()
-                && waiver.survivors().equals(new Survivors(term, incarnations));
+    boolean mayOmit(String voter, long term, Map<String, Long> incarnations) {
+        ElectionConsent consent = consents.get(voter);
+        boolean isValid = consent != null
+                && currentTick < consent.expiryTick()
+                && consent.survivors().equals(new Survivors(term, incarnations));
         return isSilent(voter) && (isValid || isLost(voter));
     }
 }

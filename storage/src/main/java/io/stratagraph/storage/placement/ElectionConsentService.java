@@ -1,9 +1,9 @@
 package io.stratagraph.storage.placement;
 
-import io.stratagraph.protocol.cluster.WaiverProtocol;
-import io.stratagraph.protocol.cluster.WaiverProtocol.Inventory;
-import io.stratagraph.protocol.cluster.WaiverProtocol.Replica;
-import io.stratagraph.protocol.cluster.WaiverProtocol.Waiver;
+import io.stratagraph.protocol.cluster.ElectionConsentProtocol;
+import io.stratagraph.protocol.cluster.ElectionConsentProtocol.ElectionConsent;
+import io.stratagraph.protocol.cluster.ElectionConsentProtocol.Inventory;
+import io.stratagraph.protocol.cluster.ElectionConsentProtocol.Replica;
 import io.stratagraph.raft.GroupStatus;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.raft.RaftHost;
@@ -11,19 +11,19 @@ import io.stratagraph.raft.ReplicaCondition;
 import io.stratagraph.raft.Survivors;
 import io.stratagraph.runtime.Rpc;
 
-/** Serves {@link WaiverProtocol} for the Raft replicas of one loop. */
-public final class WaiverService {
+/** Serves {@link ElectionConsentProtocol} for the Raft replicas of one loop. */
+public final class ElectionConsentService {
     private final String nodeName;
     private final RaftHost host;
 
-    public WaiverService(String nodeName, RaftHost host) {
+    public ElectionConsentService(String nodeName, RaftHost host) {
         this.nodeName = nodeName;
         this.host = host;
     }
 
     public void registerHandlers(Rpc rpc) {
 
-        rpc.registerOneWay(WaiverProtocol.WAIVE_VOTERS, (_, waiver) -> applyWaiver(waiver));
+        rpc.registerOneWay(ElectionConsentProtocol.GIVE_CONSENT, (_, consent) -> applyConsent(consent));
     }
 
     /** Returns this loop's part of the node's inventory. */
@@ -51,16 +51,16 @@ public final class WaiverService {
                 condition.isComplete());
     }
 
-    private void applyWaiver(Waiver waiver) {
-        RaftGroup group = host.getGroup(waiver.partition());
+    private void applyConsent(ElectionConsent consent) {
+        RaftGroup group = host.getGroup(consent.partition());
         if (group == null) {
             return;
         }
-        Survivors survivors = new Survivors(waiver.term(), waiver.incarnations());
-        if (waiver.dataLossEpoch() > 0) {
-            group.acceptDataLoss(survivors, waiver.dataLossEpoch());
+        Survivors survivors = new Survivors(consent.term(), consent.incarnations());
+        if (consent.dataLossEpoch() > 0) {
+            group.acceptDataLoss(survivors, consent.dataLossEpoch());
         } else {
-            waiver.waivedVoters().forEach(voter -> group.waiveVoter(voter, survivors));
+            consent.omittedVoters().forEach(voter -> group.consentToOmitVoter(voter, survivors));
         }
     }
 }
