@@ -43,7 +43,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code g.tx()} through the Java driver, and in the request sequences of the other stock drivers. {@code observer} is connected to another front server. */
 @Tag("cluster")
@@ -726,14 +725,19 @@ class TransactionSessionTest {
         }
     }
 
-    /** The first request has the effect of Python's at a front server of 0.2.0, which accepted this order of options. */
+    /** The first request stands for one that an earlier release accepted in a form that this release refuses. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void returnsTheResultsOfAResendThatOnlyAnEarlierReleaseAccepts() throws Exception {
-        postWriteWithOptions("test", "userAgent", "idempotencyKey");
-
-        assertThat(postWriteWithOptions(PYTHON, "userAgent", "idempotencyKey").statusCode())
+    void refusesOnlyTheAttemptOfAResendAndAppliesNoCorrectedOne() throws Exception {
+        assertThat(postWriteWithOptions("test", "userAgent", "idempotencyKey").statusCode())
                 .isEqualTo(200);
+        long vertexCount = g.V().count().next();
+
+        assertThat(postWriteWithOptions(PYTHON, "userAgent", "idempotencyKey").body())
+                .contains("INVALID_REQUEST");
+        assertThat(postWriteWithOptions(PYTHON, "idempotencyKey", "userAgent").statusCode())
+                .isEqualTo(200);
+
+        assertThat(g.V().count().next()).isEqualTo(vertexCount);
     }
 
     /** The Java driver would not keep the order of the options. */
