@@ -9,7 +9,7 @@ import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.storage.graph.GraphStore;
 import io.stratagraph.storage.graph.LoadedKeys;
-import io.stratagraph.storage.partition.lock.Footprint;
+import io.stratagraph.storage.partition.lock.AccessSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +39,7 @@ final class PrepareLoader implements AutoCloseable {
             List<ReadCondition> conditions,
             List<SearchCondition> searches,
             List<Mutation> mutations,
-            List<Footprint> footprints) {
+            List<AccessSet> accessSets) {
         static Contents decodeRecord(PrepareRecord record) {
             PrepareRecord.Conditions conditions = record.decodeConditions();
             List<Mutation> mutations = record.decodeMutations();
@@ -47,7 +47,7 @@ final class PrepareLoader implements AutoCloseable {
                     conditions.reads(),
                     conditions.searches(),
                     mutations,
-                    Footprint.createAll(conditions.reads(), mutations));
+                    AccessSet.createAll(conditions.reads(), mutations));
         }
     }
 

@@ -13,7 +13,7 @@ import io.stratagraph.protocol.transaction.TransactionMethods.PrepareRequest;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.protocol.transaction.TransactionStatus.Aborted;
 import io.stratagraph.runtime.RpcPeer;
-import io.stratagraph.storage.partition.lock.Footprint;
+import io.stratagraph.storage.partition.lock.AccessSet;
 import io.stratagraph.storage.partition.lock.PendingTransaction;
 import io.stratagraph.storage.partition.lock.PendingTransaction.Phase;
 import io.stratagraph.storage.partition.lock.WaitList;
@@ -143,10 +143,10 @@ public final class PrepareService {
         return vote;
     }
 
-    private boolean ownsKeys(List<Footprint> footprints) {
+    private boolean ownsKeys(List<AccessSet> accessSets) {
         SlotRange ownedSlots = term.state.getOwnedSlots();
-        for (Footprint footprint : footprints) {
-            if (!ownedSlots.containsSlot(ReadOperation.getSlot(footprint.key))) {
+        for (AccessSet accessSet : accessSets) {
+            if (!ownedSlots.containsSlot(ReadOperation.getSlot(accessSet.key))) {
                 return false;
             }
         }
@@ -234,8 +234,8 @@ public final class PrepareService {
                 return;
             }
             PrepareLoader.Contents contents = Objects.requireNonNull(loadedContents);
-            List<Footprint> footprints = contents.footprints();
-            if (!ownsKeys(footprints)) {
+            List<AccessSet> accessSets = contents.accessSets();
+            if (!ownsKeys(accessSets)) {
                 reject(record.key(), vote, AbortReason.WRONG_PARTITION, term.state.describeForeignSlots());
                 return;
             }
@@ -247,7 +247,7 @@ public final class PrepareService {
                 reject(record.key(), vote, SearchCheck.CONFLICT);
                 return;
             }
-            Footprint excludedRead = term.waitingWriters.findExcludedRead(record.key(), footprints);
+            AccessSet excludedRead = term.waitingWriters.findExcludedRead(record.key(), accessSets);
             if (excludedRead != null) {
                 reject(record.key(), vote, describeConflict(excludedRead));
                 return;
@@ -255,13 +255,13 @@ public final class PrepareService {
             if (searchCheck != null && !searchCheck.tryPass(this, rejection -> reject(record.key(), vote, rejection))) {
                 return;
             }
-            Footprint conflict = term.locks.findConflict(footprints);
-            if (conflict != null && !conflict.invalidatesAny(footprints)) {
+            AccessSet conflict = term.locks.findConflict(accessSets);
+            if (conflict != null && !conflict.invalidatesAny(accessSets)) {
                 waitForReader(conflict.getOwner(), contents, describeConflict(conflict));
                 return;
             }
             if (conflict == null) {
-                conflict = term.locks.findSizeConflict(footprints, this::getFreeBytes);
+                conflict = term.locks.findSizeConflict(accessSets, this::getFreeBytes);
             }
             if (conflict == null) {
                 conflict = term.locks.findPendingMark(contents.mutations());
@@ -276,7 +276,7 @@ public final class PrepareService {
                 return;
             }
             PendingTransaction searcher =
-                    term.searchLocks.findSearcher(contents.mutations(), footprints, minCommitTimestamp);
+                    term.searchLocks.findSearcher(contents.mutations(), accessSets, minCommitTimestamp);
             if (searcher != null) {
                 waitForReader(searcher, contents, SEARCH_LOCK_CONFLICT);
                 return;
@@ -292,7 +292,7 @@ public final class PrepareService {
             }
             PreparedTransaction prepared = new PreparedTransaction(record, minCommitTimestamp, contents.mutations());
             term.lock(
-                    new PendingTransaction(prepared, footprints, term.getNanos(), coordinator, Phase.PROPOSED),
+                    new PendingTransaction(prepared, accessSets, term.getNanos(), coordinator, Phase.PROPOSED),
                     contents.searches());
             term.batcher.append(new Command.Prepare(prepared));
         }
@@ -345,7 +345,7 @@ public final class PrepareService {
             if (!canWait()) {
                 reject(record.key(), vote, rejection);
             } else if (isDeadlockFree(reader)) {
-                term.waitingWriters.add(record.key(), contents.mutations(), contents.footprints(), reader);
+                term.waitingWriters.add(record.key(), contents.mutations(), contents.accessSets(), reader);
                 term.waitForTransaction(reader, this);
             } else if (reader.phase != Phase.RECOVERING) {
                 reject(
@@ -358,7 +358,7 @@ public final class PrepareService {
         }
     }
 
-    private static Aborted describeConflict(Footprint conflict) {
+    private static Aborted describeConflict(AccessSet conflict) {
         ReadCondition contended = conflict.key instanceof ClaimKey claim
                 ? new ReadCondition.Claim(claim)
                 : new ReadCondition.VertexExistence((ElementId) conflict.key);

@@ -5,7 +5,7 @@ import io.stratagraph.protocol.transaction.TransactionMethods.ResolveRequest;
 import io.stratagraph.protocol.transaction.TransactionRecovery;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.runtime.work.WorkClass;
-import io.stratagraph.storage.partition.lock.Footprint;
+import io.stratagraph.storage.partition.lock.AccessSet;
 import io.stratagraph.storage.partition.lock.PendingTransaction;
 import io.stratagraph.storage.partition.lock.PendingTransaction.Phase;
 import io.stratagraph.storage.partition.state.Command;
@@ -47,9 +47,9 @@ public final class ResolveService {
         adopted.sort(Comparator.comparingLong(PreparedTransaction::getMinCommitTimestamp));
         for (PreparedTransaction prepared : adopted) {
             PrepareRecord.Conditions conditions = prepared.getRecord().decodeConditions();
-            List<Footprint> footprints = Footprint.createAll(conditions.reads(), prepared.getMutations());
+            List<AccessSet> accessSets = AccessSet.createAll(conditions.reads(), prepared.getMutations());
             term.lock(
-                    new PendingTransaction(prepared, footprints, term.getNanos(), null, Phase.PREPARED),
+                    new PendingTransaction(prepared, accessSets, term.getNanos(), null, Phase.PREPARED),
                     conditions.searches());
         }
         recoverAbandonedTransactions();

@@ -8,7 +8,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The footprints of the pending transactions on one vertex or claim.
+ * The access sets of the pending transactions on one vertex or claim.
  *
  * <p>A hot vertex has thousands while a participant stalls, and a cost per request that grew with their number would
  * keep the leader overloaded afterwards. Beyond a few accesses they are therefore indexed by {@link LockScope}, and a request
@@ -17,14 +17,14 @@ import org.jspecify.annotations.Nullable;
 final class KeyLocks {
     private static final int MAX_UNINDEXED_ACCESS_COUNT = 8;
 
-    private final FootprintList all = new FootprintList();
+    private final AccessSetList all = new AccessSetList();
 
     /** Has no empty list. */
-    private @Nullable Map<LockScope, FootprintList> byScope;
+    private @Nullable Map<LockScope, AccessSetList> byScope;
 
     private int accessCount;
 
-    /** The totals of {@link Footprint#getPropertyWriteBytes}; {@code removedWriteBytes <= addedWriteBytes}. */
+    /** The totals of {@link AccessSet#getPropertyWriteBytes}; {@code removedWriteBytes <= addedWriteBytes}. */
     private long addedWriteBytes;
 
     private long removedWriteBytes;
@@ -42,33 +42,33 @@ final class KeyLocks {
         return addedWriteBytes;
     }
 
-    void add(Footprint footprint) {
-        all.add(footprint);
-        accessCount += footprint.getAccessCount();
-        footprint.setLocks(this, removedWriteBytes);
-        addedWriteBytes += footprint.getPropertyWriteBytes();
+    void add(AccessSet accessSet) {
+        all.add(accessSet);
+        accessCount += accessSet.getAccessCount();
+        accessSet.setLocks(this, removedWriteBytes);
+        addedWriteBytes += accessSet.getPropertyWriteBytes();
         if (byScope != null) {
-            indexFootprint(byScope, footprint);
+            indexAccessSet(byScope, accessSet);
         }
     }
 
-    void remove(Footprint footprint) {
-        all.remove(footprint);
-        accessCount -= footprint.getAccessCount();
-        removedWriteBytes += footprint.getPropertyWriteBytes();
+    void remove(AccessSet accessSet) {
+        all.remove(accessSet);
+        accessCount -= accessSet.getAccessCount();
+        removedWriteBytes += accessSet.getPropertyWriteBytes();
         if (byScope != null) {
-            for (LockScope scope : footprint.getScopes()) {
+            for (LockScope scope : accessSet.getScopes()) {
                 byScope.computeIfPresent(scope, (_, list) -> {
-                    list.remove(footprint);
+                    list.remove(accessSet);
                     return list.isEmpty() ? null : list;
                 });
             }
         }
     }
 
-    /** Returns the newest footprint that conflicts with {@code requested}, or null. */
+    /** Returns the newest access set that conflicts with {@code requested}, or null. */
     @Nullable
-    Footprint findConflict(Footprint requested) {
+    AccessSet findConflict(AccessSet requested) {
         if (accessCount <= MAX_UNINDEXED_ACCESS_COUNT || requested.writesKind(LockScope.EXISTENCE)) {
             return all.findNewest(Long.MAX_VALUE, requested::conflictsWith);
         }
@@ -79,18 +79,18 @@ final class KeyLocks {
     }
 
     /**
-     * Returns the newest footprint that may be visible at {@code readTimestamp} and that {@code predicate} accepts, or null.
-     * The predicate must reject every footprint outside {@code scopes}.
+     * Returns the newest access set that may be visible at {@code readTimestamp} and that {@code predicate} accepts, or null.
+     * The predicate must reject every access set outside {@code scopes}.
      */
     @Nullable
-    Footprint findNewest(List<LockScope> scopes, long readTimestamp, Predicate<Footprint> predicate) {
+    AccessSet findNewest(List<LockScope> scopes, long readTimestamp, Predicate<AccessSet> predicate) {
         if (accessCount <= MAX_UNINDEXED_ACCESS_COUNT) {
             return all.findNewest(readTimestamp, predicate);
         }
-        Footprint newest = null;
+        AccessSet newest = null;
         for (LockScope scope : scopes) {
-            FootprintList list = findList(scope);
-            Footprint found = list == null ? null : list.findNewest(readTimestamp, predicate);
+            AccessSetList list = findList(scope);
+            AccessSet found = list == null ? null : list.findNewest(readTimestamp, predicate);
             if (found != null && (newest == null || found.getSequence() > newest.getSequence())) {
                 newest = found;
             }
@@ -98,21 +98,21 @@ final class KeyLocks {
         return newest;
     }
 
-    /** Returns the footprints in {@code scope}, or null if there is none. */
+    /** Returns the access sets in {@code scope}, or null if there is none. */
     @Nullable
-    FootprintList findList(LockScope scope) {
+    AccessSetList findList(LockScope scope) {
         if (byScope == null) {
             byScope = new HashMap<>();
-            for (Footprint footprint : all.getFootprints()) {
-                indexFootprint(byScope, footprint);
+            for (AccessSet accessSet : all.getAccessSets()) {
+                indexAccessSet(byScope, accessSet);
             }
         }
         return byScope.get(scope);
     }
 
-    private static void indexFootprint(Map<LockScope, FootprintList> index, Footprint footprint) {
-        for (LockScope scope : footprint.getScopes()) {
-            index.computeIfAbsent(scope, _ -> new FootprintList()).add(footprint);
+    private static void indexAccessSet(Map<LockScope, AccessSetList> index, AccessSet accessSet) {
+        for (LockScope scope : accessSet.getScopes()) {
+            index.computeIfAbsent(scope, _ -> new AccessSetList()).add(accessSet);
         }
     }
 }

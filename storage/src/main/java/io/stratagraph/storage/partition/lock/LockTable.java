@@ -53,21 +53,21 @@ public final class LockTable {
         }
         transactions.put(transaction.prepared.getId(), transaction);
         addedCount++;
-        for (Footprint footprint : transaction.footprints) {
-            footprint.setOwner(transaction, addedCount);
-            locksByKey.computeIfAbsent(footprint.key, _ -> new KeyLocks()).add(footprint);
-            footprint.countWrites(writerFilter, 1);
+        for (AccessSet accessSet : transaction.accessSets) {
+            accessSet.setOwner(transaction, addedCount);
+            locksByKey.computeIfAbsent(accessSet.key, _ -> new KeyLocks()).add(accessSet);
+            accessSet.countWrites(writerFilter, 1);
         }
     }
 
     public void remove(PendingTransaction transaction) {
         transactions.remove(transaction.prepared.getId());
-        for (Footprint footprint : transaction.footprints) {
-            KeyLocks locks = footprint.getLocks();
-            locks.remove(footprint);
-            footprint.countWrites(writerFilter, -1);
+        for (AccessSet accessSet : transaction.accessSets) {
+            KeyLocks locks = accessSet.getLocks();
+            locks.remove(accessSet);
+            accessSet.countWrites(writerFilter, -1);
             if (locks.isEmpty()) {
-                locksByKey.remove(footprint.key);
+                locksByKey.remove(accessSet.key);
             }
         }
     }
@@ -111,12 +111,12 @@ public final class LockTable {
         return Long.MAX_VALUE;
     }
 
-    /** Returns a footprint in the table that conflicts with one of {@code requested}, or null. */
+    /** Returns an access set in the table that conflicts with one of {@code requested}, or null. */
     @Nullable
-    public Footprint findConflict(List<Footprint> requested) {
-        for (Footprint footprint : requested) {
-            KeyLocks locks = locksByKey.get(footprint.key);
-            Footprint conflict = locks == null ? null : locks.findConflict(footprint);
+    public AccessSet findConflict(List<AccessSet> requested) {
+        for (AccessSet accessSet : requested) {
+            KeyLocks locks = locksByKey.get(accessSet.key);
+            AccessSet conflict = locks == null ? null : locks.findConflict(accessSet);
             if (conflict != null) {
                 return conflict;
             }
@@ -129,11 +129,11 @@ public final class LockTable {
      * to it may exceed its {@code freeBytes}. Otherwise returns null.
      */
     @Nullable
-    public Footprint findSizeConflict(List<Footprint> requested, ToLongFunction<ElementId> freeBytes) {
-        for (Footprint footprint : requested) {
-            KeyLocks locks = footprint.writesKind(LockScope.PROPERTIES) ? locksByKey.get(footprint.key) : null;
+    public AccessSet findSizeConflict(List<AccessSet> requested, ToLongFunction<ElementId> freeBytes) {
+        for (AccessSet accessSet : requested) {
+            KeyLocks locks = accessSet.writesKind(LockScope.PROPERTIES) ? locksByKey.get(accessSet.key) : null;
             long pendingBytes = locks == null ? 0 : locks.getPropertyWriteBytes();
-            if (locks != null && pendingBytes > 0 && pendingBytes > freeBytes.applyAsLong((ElementId) footprint.key)) {
+            if (locks != null && pendingBytes > 0 && pendingBytes > freeBytes.applyAsLong((ElementId) accessSet.key)) {
                 return locks.findNewest(
                         List.of(LockScope.PROPERTY_WRITES),
                         Long.MAX_VALUE,
@@ -144,12 +144,12 @@ public final class LockTable {
     }
 
     /** Returns a pending first mark of a vertex whose mark one of {@code mutations} renews, or null. It may already be acknowledged. */
-    public @Nullable Footprint findPendingMark(List<Mutation> mutations) {
+    public @Nullable AccessSet findPendingMark(List<Mutation> mutations) {
         for (Mutation mutation : mutations) {
             if (mutation instanceof Mutation.MarkVertex mark && mark.isRenewal()) {
                 KeyLocks locks = locksByKey.get(mark.vertex());
                 Mutation firstMark = new Mutation.MarkVertex(mark.vertex(), false);
-                Footprint marker = locks == null
+                AccessSet marker = locks == null
                         ? null
                         : locks.findNewest(
                                 List.of(LockScope.PROPERTY_WRITES),
@@ -163,8 +163,8 @@ public final class LockTable {
         return null;
     }
 
-    /** Returns whether {@code predicate}, which rejects the footprints that do not write {@code key}, accepts one on {@code vertex}. */
-    boolean hasPropertyWriter(ElementId vertex, String key, Predicate<Footprint> predicate) {
+    /** Returns whether {@code predicate}, which rejects the access sets that do not write {@code key}, accepts one on {@code vertex}. */
+    boolean hasPropertyWriter(ElementId vertex, String key, Predicate<AccessSet> predicate) {
         KeyLocks locks = locksByKey.get(vertex);
         List<LockScope> scopes = List.of(new LockScope(true, LockScope.PROPERTIES, key));
         return locks != null && locks.findNewest(scopes, Long.MAX_VALUE, predicate) != null;
@@ -192,12 +192,12 @@ public final class LockTable {
     }
 
     /**
-     * Like the other overload, but skips the footprints on vertices that {@code isBlocking} rejects. If the result is null, it has
+     * Like the other overload, but skips the access sets on vertices that {@code isBlocking} rejects. If the result is null, it has
      * tested each of them that could change the result, perhaps more than once.
      */
     @Nullable
     public PendingTransaction findBlockingWriter(
-            ReadOperation operation, long readTimestamp, Predicate<Footprint> isBlocking) {
+            ReadOperation operation, long readTimestamp, Predicate<AccessSet> isBlocking) {
         if (transactions.isEmpty()) {
             return null;
         }
@@ -236,10 +236,10 @@ public final class LockTable {
     }
 
     private <K> @Nullable PendingTransaction findWriter(
-            List<K> keys, BiFunction<K, KeyLocks, @Nullable Footprint> search) {
+            List<K> keys, BiFunction<K, KeyLocks, @Nullable AccessSet> search) {
         for (K key : keys) {
             KeyLocks locks = locksByKey.get(key);
-            Footprint writer = locks == null ? null : search.apply(key, locks);
+            AccessSet writer = locks == null ? null : search.apply(key, locks);
             if (writer != null) {
                 return writer.getOwner();
             }
@@ -248,22 +248,22 @@ public final class LockTable {
     }
 
     /** The vertex with the most edges also has the most pending ones, and those past the limit of {@code read} are ignored. */
-    private @Nullable Footprint findEdgeWriter(
+    private @Nullable AccessSet findEdgeWriter(
             KeyLocks locks,
             ReadOperation.Adjacency read,
             ElementId vertex,
             long readTimestamp,
-            Predicate<Footprint> isBlocking) {
+            Predicate<AccessSet> isBlocking) {
         List<LockScope> scopes = LockScope.listWriteScopes(read.query());
-        Footprint newest =
+        AccessSet newest =
                 locks.findNewest(scopes, readTimestamp, held -> held.changes(read.query()) && isBlocking.test(held));
         byte[] limitKey = newest == null ? null : edgeKeys.findLimitKey(read, vertex, readTimestamp);
         if (limitKey == null) {
             return newest;
         }
         for (LockScope scope : scopes) {
-            FootprintList writers = locks.findList(scope);
-            Footprint writer = writers == null
+            AccessSetList writers = locks.findList(scope);
+            AccessSet writer = writers == null
                     ? null
                     : writers.findEdgeWriter(scope, limitKey, readTimestamp, edgeKeys, isBlocking);
             if (writer != null) {

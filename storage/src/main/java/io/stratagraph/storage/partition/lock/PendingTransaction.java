@@ -23,7 +23,7 @@ public final class PendingTransaction {
     }
 
     public final PreparedTransaction prepared;
-    final List<Footprint> footprints;
+    final List<AccessSet> accessSets;
     public final WaitList waiters = new WaitList();
     public final long createdNanos;
 
@@ -41,12 +41,12 @@ public final class PendingTransaction {
 
     public PendingTransaction(
             PreparedTransaction prepared,
-            List<Footprint> footprints,
+            List<AccessSet> accessSets,
             long createdNanos,
             @Nullable RpcPeer coordinator,
             Phase phase) {
         this.prepared = prepared;
-        this.footprints = footprints;
+        this.accessSets = accessSets;
         this.createdNanos = createdNanos;
         this.coordinator = coordinator;
         this.phase = phase;
@@ -77,15 +77,15 @@ public final class PendingTransaction {
     /** Returns about the most that other transactions, since its validation, add to the vertices whose properties it writes. */
     public long getOverlappingWriteBytes() {
         long byteCount = 0;
-        for (Footprint footprint : footprints) {
-            byteCount += footprint.getOverlappingWriteBytes();
+        for (AccessSet accessSet : accessSets) {
+            byteCount += accessSet.getOverlappingWriteBytes();
         }
         return byteCount;
     }
 
     WriteCandidates getWriteCandidates() {
         if (writeCandidates == null) {
-            writeCandidates = new WriteCandidates(prepared.getMutations(), footprints);
+            writeCandidates = new WriteCandidates(prepared.getMutations(), accessSets);
         }
         return writeCandidates;
     }

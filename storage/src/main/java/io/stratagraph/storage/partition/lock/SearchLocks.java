@@ -56,15 +56,15 @@ public final class SearchLocks {
         return null;
     }
 
-    /** Returns a pending transaction with a search to which {@code mutations}, which have {@code footprints}, may add a match, or null.
+    /** Returns a pending transaction with a search to which {@code mutations}, which have {@code accessSets}, may add a match, or null.
      * It ignores those that commit below {@code minCommitTimestamp} or not at all. */
     public @Nullable PendingTransaction findSearcher(
-            List<Mutation> mutations, List<Footprint> footprints, long minCommitTimestamp) {
+            List<Mutation> mutations, List<AccessSet> accessSets, long minCommitTimestamp) {
         if (searchesByHolder.isEmpty()) {
             return null;
         }
         WordTestBudget budget = WordTestBudget.createSmall();
-        WriteCandidates candidates = new WriteCandidates(mutations, footprints);
+        WriteCandidates candidates = new WriteCandidates(mutations, accessSets);
         for (Map.Entry<PendingTransaction, List<SearchCondition>> held : searchesByHolder.entrySet()) {
             if (held.getKey().prepared.getRecord().getMaxSearchCommitTimestamp() < minCommitTimestamp) {
                 continue;
@@ -85,32 +85,32 @@ public final class SearchLocks {
                 return true;
             }
         }
-        for (Footprint footprint : candidates.selectUpdates(search)) {
-            if (mayCompleteMatch(footprint, search)) {
+        for (AccessSet accessSet : candidates.selectUpdates(search)) {
+            if (mayCompleteMatch(accessSet, search)) {
                 return true;
             }
         }
         return false;
     }
 
-    private boolean mayCompleteMatch(Footprint footprint, SearchCondition search) {
-        if (footprint.getWrites().stream()
+    private boolean mayCompleteMatch(AccessSet accessSet, SearchCondition search) {
+        if (accessSet.getWrites().stream()
                 .noneMatch(write ->
                         write instanceof Mutation.SetProperty set && search.mayGainMatch(set.key(), set.values()))) {
             return false;
         }
-        ElementId vertex = (ElementId) footprint.key;
+        ElementId vertex = (ElementId) accessSet.key;
         return state.getGraph()
                 .getSearchMatcher()
                 .mayMatchVertex(
                         vertex,
                         search,
-                        (key, test) -> writesValue(footprint, key, test)
+                        (key, test) -> writesValue(accessSet, key, test)
                                 || locks.hasPropertyWriter(vertex, key, other -> writesValue(other, key, test)));
     }
 
-    private static boolean writesValue(Footprint footprint, String key, Predicate<Object> test) {
-        return footprint.getWrites().stream()
+    private static boolean writesValue(AccessSet accessSet, String key, Predicate<Object> test) {
+        return accessSet.getWrites().stream()
                 .anyMatch(write -> write instanceof Mutation.SetProperty set
                         && set.key().equals(key)
                         && SearchCondition.containsPassingValue(set.values(), test));

@@ -24,17 +24,17 @@ public final class WaitingWriters {
     private final SearchLocks searchLocks;
 
     private record Writer(
-            WriteCandidates candidates, Map<Object, Footprint> footprintsByKey, PendingTransaction blocker) {}
+            WriteCandidates candidates, Map<Object, AccessSet> accessSetsByKey, PendingTransaction blocker) {}
 
     public WaitingWriters(SearchLocks searchLocks) {
         this.searchLocks = searchLocks;
     }
 
     public void add(
-            TransactionKey key, List<Mutation> mutations, List<Footprint> footprints, PendingTransaction blocker) {
-        Map<Object, Footprint> footprintsByKey = HashMap.newHashMap(footprints.size());
-        footprints.forEach(footprint -> footprintsByKey.put(footprint.key, footprint));
-        writers.put(key, new Writer(new WriteCandidates(mutations, footprints), footprintsByKey, blocker));
+            TransactionKey key, List<Mutation> mutations, List<AccessSet> accessSets, PendingTransaction blocker) {
+        Map<Object, AccessSet> accessSetsByKey = HashMap.newHashMap(accessSets.size());
+        accessSets.forEach(accessSet -> accessSetsByKey.put(accessSet.key, accessSet));
+        writers.put(key, new Writer(new WriteCandidates(mutations, accessSets), accessSetsByKey, blocker));
     }
 
     public void remove(TransactionKey key) {
@@ -52,16 +52,16 @@ public final class WaitingWriters {
                         .anyMatch(search -> searchLocks.mayAddMatch(writer.candidates, search)));
     }
 
-    /** Returns one of {@code footprints} whose reads a writer that is older than {@code key} invalidates, or null. */
-    public @Nullable Footprint findExcludedRead(TransactionKey key, List<Footprint> footprints) {
+    /** Returns one of {@code accessSets} whose reads a writer that is older than {@code key} invalidates, or null. */
+    public @Nullable AccessSet findExcludedRead(TransactionKey key, List<AccessSet> accessSets) {
         if (writers.isEmpty()) {
             return null;
         }
         for (Writer writer : streamOlderWriters(key).toList()) {
-            for (Footprint footprint : footprints) {
-                Footprint written = writer.footprintsByKey.get(footprint.key);
-                if (written != null && written.invalidates(footprint)) {
-                    return footprint;
+            for (AccessSet accessSet : accessSets) {
+                AccessSet written = writer.accessSetsByKey.get(accessSet.key);
+                if (written != null && written.invalidates(accessSet)) {
+                    return accessSet;
                 }
             }
         }

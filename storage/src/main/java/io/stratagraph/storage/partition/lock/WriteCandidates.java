@@ -16,11 +16,11 @@ final class WriteCandidates {
     private static final int MIN_INDEXED_VALUE_COUNT = 32;
 
     private final List<Mutation> creations = new ArrayList<>();
-    private final List<Footprint> updates = new ArrayList<>();
+    private final List<AccessSet> updates = new ArrayList<>();
     private final @Nullable WriteIndex<Mutation> creationIndex;
-    private final @Nullable WriteIndex<Footprint> updateIndex;
+    private final @Nullable WriteIndex<AccessSet> updateIndex;
 
-    WriteCandidates(List<Mutation> mutations, List<Footprint> footprints) {
+    WriteCandidates(List<Mutation> mutations, List<AccessSet> accessSets) {
         int valueCount = 0;
         for (Mutation mutation : mutations) {
             if (mutation instanceof Mutation.CreateVertex create) {
@@ -35,9 +35,9 @@ final class WriteCandidates {
                 valueCount += set.values().size();
             }
         }
-        for (Footprint footprint : footprints) {
-            if (footprint.writesKind(LockScope.PROPERTIES)) {
-                updates.add(footprint);
+        for (AccessSet accessSet : accessSets) {
+            if (accessSet.writesKind(LockScope.PROPERTIES)) {
+                updates.add(accessSet);
             }
         }
         boolean isIndexed = Math.max(valueCount, mutations.size()) >= MIN_INDEXED_VALUE_COUNT;
@@ -50,8 +50,8 @@ final class WriteCandidates {
         return creationIndex == null ? creations : selectItems(creations, creationIndex.findElements(search));
     }
 
-    /** Returns the footprints whose property writes may supply a part of a match to {@code search}. */
-    List<Footprint> selectUpdates(SearchCondition search) {
+    /** Returns the access sets whose property writes may supply a part of a match to {@code search}. */
+    List<AccessSet> selectUpdates(SearchCondition search) {
         return updateIndex == null ? updates : selectItems(updates, updateIndex.findUpdates(search));
     }
 
@@ -65,7 +65,7 @@ final class WriteCandidates {
                 : WriteIndex.getEdgeValues(((Mutation.AddEdge) creation).edge(), key);
     }
 
-    private static List<PropertyValue> getUpdatedValues(Footprint update, String key) {
+    private static List<PropertyValue> getUpdatedValues(AccessSet update, String key) {
         List<PropertyValue> values = new ArrayList<>(0);
         for (Mutation write : update.getWrites()) {
             if (write instanceof Mutation.SetProperty set && set.key().equals(key)) {

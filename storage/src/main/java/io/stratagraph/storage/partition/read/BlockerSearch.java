@@ -6,7 +6,7 @@ import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.storage.graph.GraphStore;
 import io.stratagraph.storage.graph.UnappliedWrite;
-import io.stratagraph.storage.partition.lock.Footprint;
+import io.stratagraph.storage.partition.lock.AccessSet;
 import io.stratagraph.storage.partition.lock.LockTable;
 import io.stratagraph.storage.partition.lock.PendingTransaction;
 import java.util.ArrayList;
@@ -61,15 +61,15 @@ final class BlockerSearch {
         return result;
     }
 
-    private boolean tryInclude(Footprint footprint) {
-        PendingTransaction writer = footprint.getOwner();
-        accessCount += footprint.getAccessCount();
-        if (!writer.isCommitted() || footprint.writesExistence() || accessCount > MAX_DECIDED_ACCESS_COUNT) {
+    private boolean tryInclude(AccessSet accessSet) {
+        PendingTransaction writer = accessSet.getOwner();
+        accessCount += accessSet.getAccessCount();
+        if (!writer.isCommitted() || accessSet.writesExistence() || accessCount > MAX_DECIDED_ACCESS_COUNT) {
             return false;
         }
         if (writer.getCommitTimestamp() <= readTimestamp) {
             Version version = new Version(writer.getCommitTimestamp(), writer.prepared.getId());
-            for (Mutation mutation : footprint.getWrites()) {
+            for (Mutation mutation : accessSet.getWrites()) {
                 if (mayChangeResult(mutation)) {
                     writes.add(new UnappliedWrite(version, mutation));
                 }

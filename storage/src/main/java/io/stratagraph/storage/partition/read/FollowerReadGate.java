@@ -5,7 +5,7 @@ import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeAddress;
-import io.stratagraph.storage.partition.lock.Footprint;
+import io.stratagraph.storage.partition.lock.AccessSet;
 import io.stratagraph.storage.partition.lock.LockTable;
 import io.stratagraph.storage.partition.lock.PendingTransaction;
 import io.stratagraph.storage.partition.lock.WaitList;
@@ -218,7 +218,7 @@ public final class FollowerReadGate implements ReadGate {
             if (!isResolved(write)) {
                 locks.add(new PendingTransaction(
                         write,
-                        Footprint.createAll(List.of(), write.getMutations()),
+                        AccessSet.createAll(List.of(), write.getMutations()),
                         nowNanos,
                         null,
                         PendingTransaction.Phase.PREPARED));

@@ -45,7 +45,7 @@ class LockTableTest {
             Access access = createAccess(id, random.nextBoolean(), "key" + random.nextInt(KEY_COUNT), timestamp);
             boolean hasConflict =
                     held.stream().anyMatch(other -> other.key.equals(access.key) && other.isWrite != access.isWrite);
-            assertThat(table.findConflict(access.transaction.footprints) != null)
+            assertThat(table.findConflict(access.transaction.accessSets) != null)
                     .isEqualTo(hasConflict);
             if (!hasConflict) {
                 table.add(access.transaction);
@@ -122,10 +122,10 @@ class LockTableTest {
                     id,
                     List.of(),
                     List.of(addEdge("paid", id), new Mutation.SetProperty(VERTEX, "seen", List.of())));
-            payment.footprints.getFirst().setOwner(payment, id);
-            locks.add(payment.footprints.getFirst());
+            payment.accessSets.getFirst().setOwner(payment, id);
+            locks.add(payment.accessSets.getFirst());
         }
-        List<Footprint> visited = new ArrayList<>();
+        List<AccessSet> visited = new ArrayList<>();
 
         for (String key : List.of("risk", "seen")) {
             VertexQuery query = new VertexQuery(List.of(), List.of(), true, List.of(key));
@@ -136,7 +136,7 @@ class LockTableTest {
                     LockScope.listWriteScopes(readEdges(List.of(label), 10).query()), 3_000, visited::add);
         }
 
-        assertThat(visited).extracting(Footprint::getSequence).containsExactly(2_000L, 3_000L);
+        assertThat(visited).extracting(AccessSet::getSequence).containsExactly(2_000L, 3_000L);
     }
 
     @Example
@@ -180,7 +180,7 @@ class LockTableTest {
                 new PrepareRecord(new TransactionKey(id, 0), 0, 0, 0, new int[] {0}, new byte[0], new byte[0]);
         return new PendingTransaction(
                 new PreparedTransaction(record, minCommitTimestamp, mutations),
-                Footprint.createAll(conditions, mutations),
+                AccessSet.createAll(conditions, mutations),
                 0,
                 null,
                 PendingTransaction.Phase.PREPARED);

@@ -27,11 +27,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Two transactions conflict only where one writes what the other read. Writes do not conflict with each other, nor
  * reads with each other, so any number of transactions can add edges to a vertex and overwrite its properties at once.
  */
-public final class Footprint {
+public final class AccessSet {
     /** Above this many pairs of a read and a write of the same kind, a conflict is assumed instead of searched for. */
     private static final long MAX_COMPARISON_COUNT = 1 << 20;
 
-    /** A limited read waits for a footprint with more writes than this, instead of computing their keys. */
+    /** A limited read waits for an access set with more writes than this, instead of computing their keys. */
     private static final int MAX_KEYED_WRITE_COUNT = 256;
 
     private static final byte[] LOWEST_KEY = new byte[0];
@@ -45,38 +45,38 @@ public final class Footprint {
     private long earlierWriteBytes;
     private @Nullable List<LockScope> scopes;
 
-    /** Every read and write depends on existence, so a write of existence conflicts with every other footprint. */
+    /** Every read and write depends on existence, so a write of existence conflicts with every other access set. */
     private int readKinds = EXISTENCE;
 
     private int writeKinds;
     private List<ReadCondition> reads = List.of();
     private List<Mutation> writes = List.of();
 
-    private Footprint(Object key) {
+    private AccessSet(Object key) {
         this.key = key;
     }
 
-    /** Returns one footprint per vertex and claim. */
-    public static List<Footprint> createAll(List<ReadCondition> conditions, List<Mutation> mutations) {
-        List<Footprint> footprints = new ArrayList<>();
-        Map<Object, Footprint> byKey = HashMap.newHashMap(conditions.size() + 1);
+    /** Returns one access set per vertex and claim. */
+    public static List<AccessSet> createAll(List<ReadCondition> conditions, List<Mutation> mutations) {
+        List<AccessSet> accessSets = new ArrayList<>();
+        Map<Object, AccessSet> byKey = HashMap.newHashMap(conditions.size() + 1);
         for (ReadCondition condition : conditions) {
-            getOrCreate(getKey(condition), byKey, footprints).addRead(condition);
+            getOrCreate(getKey(condition), byKey, accessSets).addRead(condition);
         }
         for (Mutation mutation : mutations) {
-            getOrCreate(getKey(mutation), byKey, footprints).addWrite(mutation);
+            getOrCreate(getKey(mutation), byKey, accessSets).addWrite(mutation);
         }
-        return footprints;
+        return accessSets;
     }
 
-    private static Footprint getOrCreate(Object key, Map<Object, Footprint> byKey, List<Footprint> footprints) {
-        Footprint footprint = byKey.get(key);
-        if (footprint == null) {
-            footprint = new Footprint(key);
-            byKey.put(key, footprint);
-            footprints.add(footprint);
+    private static AccessSet getOrCreate(Object key, Map<Object, AccessSet> byKey, List<AccessSet> accessSets) {
+        AccessSet accessSet = byKey.get(key);
+        if (accessSet == null) {
+            accessSet = new AccessSet(key);
+            byKey.put(key, accessSet);
+            accessSets.add(accessSet);
         }
-        return footprint;
+        return accessSet;
     }
 
     private static Object getKey(ReadCondition condition) {
@@ -230,7 +230,7 @@ public final class Footprint {
         return writes;
     }
 
-    /** Returns about the work of testing this footprint against a query. */
+    /** Returns about the work of testing this access set against a query. */
     public int getAccessCount() {
         return Math.max(1, reads.size() + writes.size());
     }
@@ -273,16 +273,16 @@ public final class Footprint {
         return Objects.requireNonNull(lowestKey);
     }
 
-    boolean conflictsWith(Footprint other) {
+    boolean conflictsWith(AccessSet other) {
         return invalidates(other) || other.invalidates(this);
     }
 
-    /** Returns whether the writes change what the footprint of the same key among {@code readers} reads. */
-    public boolean invalidatesAny(List<Footprint> readers) {
+    /** Returns whether the writes change what the access set of the same key among {@code readers} reads. */
+    public boolean invalidatesAny(List<AccessSet> readers) {
         return readers.stream().anyMatch(reader -> reader.key.equals(key) && invalidates(reader));
     }
 
-    boolean invalidates(Footprint reader) {
+    boolean invalidates(AccessSet reader) {
         if ((writeKinds & EXISTENCE) != 0) {
             return true;
         }
