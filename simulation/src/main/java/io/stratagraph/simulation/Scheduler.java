@@ -48,10 +48,20 @@ final class Scheduler {
     private long nowNanos;
     private long nextSequence;
     private long eventCount;
+    private long taskCount;
     private long digest;
 
     long getNanos() {
         return nowNanos;
+    }
+
+    /** Counts a task of a work class, several of which may run in one event. */
+    void recordTask() {
+        taskCount++;
+    }
+
+    long getTaskCount() {
+        return taskCount;
     }
 
     long getEventCount() {

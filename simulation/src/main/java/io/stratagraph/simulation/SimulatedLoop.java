@@ -210,6 +210,7 @@ final class SimulatedLoop implements EventLoop {
                 + 1
                 + random.nextLong(node.getLoopConditions().maxTaskTime().toNanos());
         if (!isStopped) {
+            scheduler.recordTask();
             task.run();
         }
     }

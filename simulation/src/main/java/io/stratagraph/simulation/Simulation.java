@@ -80,6 +80,11 @@ public final class Simulation {
         return scheduler.getEventCount();
     }
 
+    /** Returns how many tasks of a work class all loops have run. */
+    public long getTaskCount() {
+        return scheduler.getTaskCount();
+    }
+
     /** Returns how many look-ups and scans of a store have run on the loop of the simulated {@code runtime} itself. */
     public static long getBlockingReadCount(NodeRuntime runtime) {
         return ((SimulatedLoop) runtime.getLoop()).getBlockingReadCount();

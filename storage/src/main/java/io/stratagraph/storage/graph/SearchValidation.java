@@ -16,9 +16,11 @@ import io.stratagraph.storage.format.RowStub;
 import io.stratagraph.storage.format.VertexRow;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -33,6 +35,9 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class SearchValidation {
     private static final int MAX_SLICE_CHUNK_COUNT = 4;
+
+    /** Bounds the pairs of a change and a search that one slice tests. */
+    private static final int MAX_SLICE_TEST_COUNT = 4096;
 
     /** Testing fewer searches against each change costs less than sorting the changed values. */
     private static final int MIN_INDEXED_SEARCH_COUNT = 4;
@@ -52,6 +57,11 @@ public final class SearchValidation {
     /** The changes below this address are tested. */
     private long address;
 
+    /** The untested candidates in [address, readAddress). They are valid while {@link #address} is retained. */
+    private final Deque<Change> candidates = new ArrayDeque<>();
+
+    private long readAddress;
+
     SearchValidation(
             SearchMatcher matcher,
             VersionedStore store,
@@ -68,6 +78,7 @@ public final class SearchValidation {
         this.findsEdges = searches.stream().anyMatch(SearchCondition::findsEdges);
         this.startTimestamp = startTimestamp;
         this.address = store.findHistoryStart(startTimestamp);
+        this.readAddress = address;
     }
 
     /** Returns whether {@link #testNextSlice} has been given every applied change. */
@@ -82,19 +93,30 @@ public final class SearchValidation {
                     "the snapshot at timestamp=%d %s, which heavy writes or a change of leader shorten; keep the transaction shorter"
                             .formatted(startTimestamp, StorageMethods.EXPIRED_SNAPSHOT_CAUSE)));
         }
-        List<Change> changes = new ArrayList<>();
-        for (int count = 0; count < MAX_SLICE_CHUNK_COUNT && !isCurrent(); count++) {
-            address = store.readChunk(address, changes);
+        if (candidates.isEmpty()) {
+            readCandidates();
         }
         WordTestBudget budget = WordTestBudget.createSmall();
         List<SearchCondition> limitedSearches = budget.limitSearches(searches);
         Set<byte[]> longRowKeys = new TreeSet<>(Arrays::compareUnsigned);
-        for (Change change : searches.size() < MIN_INDEXED_SEARCH_COUNT ? changes : selectCandidates(changes)) {
+        for (int testCount = 0;
+                testCount < MAX_SLICE_TEST_COUNT && !candidates.isEmpty();
+                testCount += searches.size()) {
+            Change change = candidates.removeFirst();
             if (!change.isDeletion() && addsMatch(change, limitedSearches, budget, longRowKeys)) {
                 return CompletableFuture.completedFuture(true);
             }
         }
+        address = candidates.isEmpty() ? readAddress : address;
         return matcher.testNewestRows(longRowKeys, searches, budget);
+    }
+
+    private void readCandidates() {
+        List<Change> changes = new ArrayList<>();
+        for (int count = 0; count < MAX_SLICE_CHUNK_COUNT && readAddress != store.getEndAddress(); count++) {
+            readAddress = store.readChunk(readAddress, changes);
+        }
+        candidates.addAll(searches.size() < MIN_INDEXED_SEARCH_COUNT ? changes : selectCandidates(changes));
     }
 
     /** Omits changes for which {@link #addsMatch} would return false and record nothing. */
@@ -106,14 +128,14 @@ public final class SearchValidation {
             elements.or(index.findElements(search));
             updates.or(index.findUpdates(search));
         }
-        List<Change> candidates = new ArrayList<>();
+        List<Change> selected = new ArrayList<>();
         for (int changeIndex = 0; changeIndex < changes.size(); changeIndex++) {
             Change change = changes.get(changeIndex);
             if (change.hasDelta() ? updates.get(changeIndex) : (elements.get(changeIndex) || lacksRow(change))) {
-                candidates.add(change);
+                selected.add(change);
             }
         }
-        return candidates;
+        return selected;
     }
 
     private List<PropertyValue> decodeWrittenValues(Change change, String key) {

@@ -375,6 +375,33 @@ class SearchIsolationTest {
         assertThat(allocatedBytes.getLast()).isLessThan(allocatedBytes.getFirst() + 1_000L * writes.size());
     }
 
+    /** Each write passes one filter of each search, so no index excludes a pair. */
+    @ParameterizedTest
+    @EnumSource(Scenario.class)
+    void testsManyPairsOfWriteAndSearchInManyTasks(Scenario scenario) {
+        List<ElementId> ids = commitVertices(3_000);
+        List<Mutation> writes = ids.stream().map(SearchIsolationTest::setFlag).toList();
+        List<SearchCondition> searches = createRanges(false).stream()
+                .map(range -> createSearch(range.filters().getFirst(), PropertyFilter.of("flagged", Operator.EQ, true)))
+                .toList();
+        List<Long> taskCounts = new ArrayList<>();
+
+        for (List<SearchCondition> tested : List.of(searches.subList(0, 1), searches)) {
+            assertThat(runScenario(scenario, tested, writes, prepare -> {
+                        long startCount = cluster.simulation.getTaskCount();
+                        prepare.run();
+                        taskCounts.add(cluster.simulation.getTaskCount() - startCount);
+                    }))
+                    .isInstanceOf(Prepared.class);
+        }
+
+        long maxPairsPerTask = 5_000;
+        assertThat(taskCounts.getLast() - taskCounts.getFirst())
+                .isGreaterThan((searches.size() - 1L) * writes.size() / maxPairsPerTask);
+        client.commit(setValue(ids.getLast(), 4L * (searches.size() - 1)));
+        assertThat(runScenario(scenario, searches, writes, Runnable::run)).isInstanceOf(Aborted.class);
+    }
+
     /** Returns the vote on the second transaction, whose prepare is passed to {@code prepareRunner}, and then aborts what is pending. */
     private TransactionStatus runScenario(
             Scenario scenario,

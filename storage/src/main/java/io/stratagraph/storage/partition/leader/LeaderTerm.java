@@ -1,5 +1,6 @@
 package io.stratagraph.storage.partition.leader;
 
+import io.stratagraph.model.ElementId;
 import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.SlotRange;
 import io.stratagraph.model.SlotTable;
@@ -11,11 +12,10 @@ import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.work.WorkClass;
+import io.stratagraph.storage.partition.lock.LockManager;
 import io.stratagraph.storage.partition.lock.LockTable;
 import io.stratagraph.storage.partition.lock.PendingTransaction;
-import io.stratagraph.storage.partition.lock.SearchLocks;
 import io.stratagraph.storage.partition.lock.WaitList;
-import io.stratagraph.storage.partition.lock.WaitingWriters;
 import io.stratagraph.storage.partition.state.Command;
 import io.stratagraph.storage.partition.state.IntentLog;
 import io.stratagraph.storage.partition.state.PartitionContext;
@@ -23,7 +23,9 @@ import io.stratagraph.storage.partition.state.PartitionState;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,8 +45,7 @@ public final class LeaderTerm {
     final CommandBatcher batcher;
     final LeaderClock clock;
     final LockTable locks;
-    final SearchLocks searchLocks;
-    final WaitingWriters waitingWriters;
+    final LockManager lockManager;
     final WriteQuota quota;
 
     private final WaitList unblockedRequests = new WaitList();
@@ -62,8 +63,7 @@ public final class LeaderTerm {
         this.group = group;
         this.pollListener = pollListener;
         this.locks = new LockTable(state);
-        this.searchLocks = new SearchLocks(locks, state);
-        this.waitingWriters = new WaitingWriters(searchLocks);
+        this.lockManager = new LockManager(locks, new LockedPartition());
         this.quota = new WriteQuota(context, state);
         this.batcher = new CommandBatcher(context, group, this::getApplyBytes);
         this.clock = new LeaderClock(context, batcher, state.getLeaseTimestamp());
@@ -145,14 +145,12 @@ public final class LeaderTerm {
     }
 
     void lock(PendingTransaction transaction, List<SearchCondition> searches) {
-        locks.add(transaction);
-        searchLocks.add(transaction, searches);
+        lockManager.lock(transaction, searches);
         schedulePoll();
     }
 
     void unlock(PendingTransaction transaction) {
-        locks.remove(transaction);
-        searchLocks.remove(transaction);
+        lockManager.unlock(transaction);
         quota.releaseReservation(transaction.prepared.getId());
         transaction.waiters.moveTo(unblockedRequests);
     }
@@ -210,6 +208,24 @@ public final class LeaderTerm {
         action.accept(clock.getWaiters());
         for (PendingTransaction transaction : List.copyOf(locks.getAll())) {
             action.accept(transaction.waiters);
+        }
+    }
+
+    private final class LockedPartition implements LockManager.Partition {
+        @Override
+        public long getFreeBytes(ElementId vertex) {
+            return (long) WriteQuota.MAX_VERTEX_BYTES - state.getGraph().getVertexBytes(vertex);
+        }
+
+        @Override
+        public boolean mayMatchVertex(
+                ElementId vertex, SearchCondition search, BiPredicate<String, Predicate<Object>> hasOtherValue) {
+            return state.getGraph().getSearchMatcher().mayMatchVertex(vertex, search, hasOtherValue);
+        }
+
+        @Override
+        public boolean supportsReadLocked() {
+            return proposedFeatureVersion.includes(FeatureVersion.SEARCH_VALIDATION);
         }
     }
 }

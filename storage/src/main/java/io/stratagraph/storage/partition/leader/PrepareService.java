@@ -1,10 +1,7 @@
 package io.stratagraph.storage.partition.leader;
 
-import io.stratagraph.model.ElementId;
 import io.stratagraph.model.SlotRange;
 import io.stratagraph.model.StratagraphException;
-import io.stratagraph.model.graph.ClaimKey;
-import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.transaction.AbortReason;
 import io.stratagraph.protocol.transaction.PrepareRecord;
@@ -13,7 +10,10 @@ import io.stratagraph.protocol.transaction.TransactionMethods.PrepareRequest;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.protocol.transaction.TransactionStatus.Aborted;
 import io.stratagraph.runtime.RpcPeer;
+import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.storage.partition.lock.AccessSet;
+import io.stratagraph.storage.partition.lock.Blocker;
+import io.stratagraph.storage.partition.lock.LockRequest;
 import io.stratagraph.storage.partition.lock.PendingTransaction;
 import io.stratagraph.storage.partition.lock.PendingTransaction.Phase;
 import io.stratagraph.storage.partition.lock.WaitList;
@@ -40,8 +40,7 @@ public final class PrepareService {
 
     private static final int MAX_OPEN_VOTE_COUNT = 16_384;
 
-    private static final Aborted SEARCH_LOCK_CONFLICT = new Aborted(
-            AbortReason.CONFLICT, "Another transaction is committing after a search for what this one writes", null);
+    private static final String LATE_SEARCH_CAUSE = "did not validate the searches in time";
 
     /** A request that arrives before its command is applied. Copies of the request share it. */
     private static final class Vote {
@@ -67,10 +66,12 @@ public final class PrepareService {
     }
 
     private final LeaderTerm term;
+    private final SliceQueue lockSlices;
     private final Long2ObjectMap<Vote> openVotes = new Long2ObjectLinkedOpenHashMap<>();
 
     PrepareService(LeaderTerm term) {
         this.term = term;
+        this.lockSlices = new SliceQueue(task -> term.context.loop().execute(WorkClass.COMMIT, task));
     }
 
     public CompletableFuture<TransactionStatus> prepare(RpcPeer coordinator, PrepareRequest request) {
@@ -171,6 +172,7 @@ public final class PrepareService {
         term.context.metrics().countRejection(rejection.reason());
         vote.rejection = rejection;
         vote.releaseRows();
+        term.lockManager.withdraw(key);
         term.quota.releaseReservation(key.id());
         term.batcher.append(new Command.Fence(key, reason));
         return vote.response;
@@ -214,7 +216,7 @@ public final class PrepareService {
 
         @Override
         public void run() {
-            term.waitingWriters.remove(record.key());
+            term.lockManager.stopWaiting(record.key());
             if (term.isEnded()) {
                 return;
             }
@@ -234,53 +236,44 @@ public final class PrepareService {
                 return;
             }
             PrepareLoader.Contents contents = Objects.requireNonNull(loadedContents);
-            List<AccessSet> accessSets = contents.accessSets();
-            if (!ownsKeys(accessSets)) {
+            if (!ownsKeys(contents.accessSets())) {
                 reject(record.key(), vote, AbortReason.WRONG_PARTITION, term.state.describeForeignSlots());
                 return;
             }
             if (searchCheck != null && minCommitTimestamp > record.getMaxSearchCommitTimestamp()) {
-                reject(record.key(), vote, AbortReason.UNAVAILABLE, "did not validate the searches in time");
-                return;
-            }
-            if (term.waitingWriters.excludesSearch(record.key(), contents.searches())) {
-                reject(record.key(), vote, SearchCheck.CONFLICT);
-                return;
-            }
-            AccessSet excludedRead = term.waitingWriters.findExcludedRead(record.key(), accessSets);
-            if (excludedRead != null) {
-                reject(record.key(), vote, describeConflict(excludedRead));
+                reject(record.key(), vote, AbortReason.UNAVAILABLE, LATE_SEARCH_CAUSE);
                 return;
             }
             if (searchCheck != null && !searchCheck.tryPass(this, rejection -> reject(record.key(), vote, rejection))) {
                 return;
             }
-            AccessSet conflict = term.locks.findConflict(accessSets);
-            if (conflict != null && !conflict.invalidatesAny(accessSets)) {
-                waitForReader(conflict.getOwner(), contents, describeConflict(conflict));
-                return;
+            LockRequest request =
+                    new LockRequest(record, contents.mutations(), contents.accessSets(), contents.searches());
+            switch (term.lockManager.findBlocker(request, minCommitTimestamp, canWait())) {
+                case Blocker.None _ -> validateAndPropose(contents, minCommitTimestamp);
+                case Blocker.Wait(PendingTransaction holder) -> term.waitForTransaction(holder, this);
+                case Blocker.Reject(Aborted rejection) -> reject(record.key(), vote, rejection);
+                case Blocker.Yield _ -> lockSlices.addJob(() -> testLockSlice(request, minCommitTimestamp));
             }
-            if (conflict == null) {
-                conflict = term.locks.findSizeConflict(accessSets, this::getFreeBytes);
+        }
+
+        /** Returns whether another slice remains. The slices skip the other checks, whose cost grows with the size of the prepare. */
+        private boolean testLockSlice(LockRequest request, long minCommitTimestamp) {
+            if (term.isEnded()) {
+                return false;
             }
-            if (conflict == null) {
-                conflict = term.locks.findPendingMark(contents.mutations());
+            if (searchCheck != null && searchCheck.isExpired()) {
+                reject(record.key(), vote, AbortReason.UNAVAILABLE, LATE_SEARCH_CAUSE);
+                return false;
             }
-            if (conflict != null) {
-                waitOrReject(conflict.getOwner(), describeConflict(conflict));
-                return;
+            if (term.lockManager.testNextSlice(request, minCommitTimestamp)) {
+                return true;
             }
-            PendingTransaction writer = term.searchLocks.findWriter(contents.searches());
-            if (writer != null) {
-                waitOrReject(writer, SearchCheck.CONFLICT);
-                return;
-            }
-            PendingTransaction searcher =
-                    term.searchLocks.findSearcher(contents.mutations(), accessSets, minCommitTimestamp);
-            if (searcher != null) {
-                waitForReader(searcher, contents, SEARCH_LOCK_CONFLICT);
-                return;
-            }
+            term.context.loop().execute(WorkClass.COMMIT, this);
+            return false;
+        }
+
+        private void validateAndPropose(PrepareLoader.Contents contents, long minCommitTimestamp) {
             RowSizes sizes = Objects.requireNonNull(vote.loader).updateApplyCost(contents);
             Aborted rejection = PrepareValidator.findRejection(term.state.getGraph(), record, contents, sizes);
             if (rejection == null) {
@@ -292,16 +285,10 @@ public final class PrepareService {
             }
             PreparedTransaction prepared = new PreparedTransaction(record, minCommitTimestamp, contents.mutations());
             term.lock(
-                    new PendingTransaction(prepared, accessSets, term.getNanos(), coordinator, Phase.PROPOSED),
+                    new PendingTransaction(
+                            prepared, contents.accessSets(), term.getNanos(), coordinator, Phase.PROPOSED),
                     contents.searches());
             term.batcher.append(new Command.Prepare(prepared));
-        }
-
-        /** Returns about how much other transactions can add to {@code vertex} beside this one. */
-        private long getFreeBytes(ElementId vertex) {
-            return (long) WriteQuota.MAX_VERTEX_BYTES
-                    - term.state.getGraph().getVertexBytes(vertex)
-                    - record.encodedMutations().length;
         }
 
         @Override
@@ -322,46 +309,5 @@ public final class PrepareService {
                 reject(record.key(), vote, AbortReason.UNAVAILABLE, "cannot reach the metadata partition");
             }
         }
-
-        /** Wait-die: a transaction that may hold locks elsewhere waits only where that cannot close a cycle. */
-        private boolean isDeadlockFree(PendingTransaction holder) {
-            PrepareRecord held = holder.prepared.getRecord();
-            return record.hasSingleParticipant()
-                    || held.hasSingleParticipant()
-                    || holder.phase == Phase.RESOLVING
-                    || TransactionKey.OLDEST_FIRST.compare(record.key(), held.key()) < 0;
-        }
-
-        private void waitOrReject(PendingTransaction holder, Aborted rejection) {
-            if (isDeadlockFree(holder) && canWait()) {
-                term.waitForTransaction(holder, this);
-            } else {
-                reject(record.key(), vote, rejection);
-            }
-        }
-
-        /** Like {@link #waitOrReject}, but younger readers cannot starve this transaction, whether it waits or dies. */
-        private void waitForReader(PendingTransaction reader, PrepareLoader.Contents contents, Aborted rejection) {
-            if (!canWait()) {
-                reject(record.key(), vote, rejection);
-            } else if (isDeadlockFree(reader)) {
-                term.waitingWriters.add(record.key(), contents.mutations(), contents.accessSets(), reader);
-                term.waitForTransaction(reader, this);
-            } else if (reader.phase != Phase.RECOVERING) {
-                reject(
-                        record.key(),
-                        vote,
-                        new Aborted(AbortReason.READ_LOCKED, rejection.message(), rejection.failedCondition()));
-            } else {
-                reject(record.key(), vote, rejection);
-            }
-        }
-    }
-
-    private static Aborted describeConflict(AccessSet conflict) {
-        ReadCondition contended = conflict.key instanceof ClaimKey claim
-                ? new ReadCondition.Claim(claim)
-                : new ReadCondition.VertexExistence((ElementId) conflict.key);
-        return new Aborted(AbortReason.CONFLICT, "Another transaction is committing the same keys", contended);
     }
 }

@@ -7,6 +7,7 @@ import io.stratagraph.protocol.transaction.TransactionStatus.Aborted;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.storage.graph.SearchValidation;
+import io.stratagraph.storage.partition.lock.LockManager;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -14,12 +15,6 @@ import java.util.function.Consumer;
 
 /** Validates the searches of one prepare against applied commits, in as many tasks as that takes. */
 final class SearchCheck {
-    static final Aborted CONFLICT = new Aborted(
-            AbortReason.CONFLICT,
-            "Another transaction may have added a result to a search of this one. If that recurs, narrow the search, "
-                    + "look up by id or by a unique index, or use isolation=snapshot",
-            null);
-
     /** Ends a validation that does not catch up with the commits. */
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -37,7 +32,7 @@ final class SearchCheck {
     /** Returns true if no applied commit adds a match. Otherwise runs {@code rejection} now, or {@code retry} in a later task. */
     boolean tryPass(Runnable retry, Consumer<Aborted> rejection) {
         if (!hasFailed() && !validation.isCurrent()) {
-            lastSlice = term.getNanos() - deadlineNanos < 0
+            lastSlice = !isExpired()
                     ? Futures.callSafely(validation::testNextSlice)
                     : CompletableFuture.failedFuture(StratagraphException.retryable(
                             "testing the commits since its snapshot took longer than timeoutMillis="
@@ -45,13 +40,19 @@ final class SearchCheck {
         }
         if (hasFailed()) {
             rejection.accept(
-                    lastSlice.isCompletedExceptionally() ? describeFailure(lastSlice.exceptionNow()) : CONFLICT);
+                    lastSlice.isCompletedExceptionally()
+                            ? describeFailure(lastSlice.exceptionNow())
+                            : LockManager.ADDED_MATCH_CONFLICT);
         } else if (lastSlice.isDone() && validation.isCurrent()) {
             return true;
         } else {
             lastSlice.whenComplete((_, _) -> term.context.loop().execute(WorkClass.COMMIT, retry));
         }
         return false;
+    }
+
+    boolean isExpired() {
+        return term.getNanos() - deadlineNanos >= 0;
     }
 
     /** A conflict cannot be ruled out, and the client's remedy is the same. */

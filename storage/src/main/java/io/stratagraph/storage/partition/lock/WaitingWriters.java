@@ -2,7 +2,6 @@ package io.stratagraph.storage.partition.lock;
 
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.query.SearchCondition;
-import io.stratagraph.model.query.WordTestBudget;
 import io.stratagraph.protocol.transaction.TransactionKey;
 import java.util.HashMap;
 import java.util.List;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The prepares that wait for a reader of what they write. Read locks and search locks are shared, so overlapping ones might never all
  * be released. A waiting writer therefore excludes younger readers, which its commit would invalidate anyway.
  */
-public final class WaitingWriters {
+final class WaitingWriters {
     /** Bounds the work per prepare. The other writers exclude readers once they are among the oldest. */
     private static final int MAX_TESTED_WRITER_COUNT = 16;
 
@@ -26,34 +25,37 @@ public final class WaitingWriters {
     private record Writer(
             WriteCandidates candidates, Map<Object, AccessSet> accessSetsByKey, PendingTransaction blocker) {}
 
-    public WaitingWriters(SearchLocks searchLocks) {
+    WaitingWriters(SearchLocks searchLocks) {
         this.searchLocks = searchLocks;
     }
 
-    public void add(
-            TransactionKey key, List<Mutation> mutations, List<AccessSet> accessSets, PendingTransaction blocker) {
+    void add(TransactionKey key, List<Mutation> mutations, List<AccessSet> accessSets, PendingTransaction blocker) {
         Map<Object, AccessSet> accessSetsByKey = HashMap.newHashMap(accessSets.size());
         accessSets.forEach(accessSet -> accessSetsByKey.put(accessSet.key, accessSet));
         writers.put(key, new Writer(new WriteCandidates(mutations, accessSets), accessSetsByKey, blocker));
     }
 
-    public void remove(TransactionKey key) {
+    void remove(TransactionKey key) {
         writers.remove(key);
     }
 
-    /** Returns whether a writer that is older than {@code key} may add a match to one of {@code searches}. */
-    public boolean excludesSearch(TransactionKey key, List<SearchCondition> searches) {
+    /**
+     * Returns whether one slice finds a writer that is older than {@code key} and may add a match to one of {@code searches}. A writer that
+     * needs more slices excludes searches as a tentative request of {@link SearchLocks}.
+     */
+    boolean excludesSearch(TransactionKey key, List<SearchCondition> searches) {
         if (writers.isEmpty() || searches.isEmpty()) {
             return false;
         }
-        List<SearchCondition> limitedSearches = WordTestBudget.createSmall().limitSearches(searches);
+        MatchTest.Slice slice = new MatchTest.Slice();
         return streamOlderWriters(key)
-                .anyMatch(writer -> limitedSearches.stream()
-                        .anyMatch(search -> searchLocks.mayAddMatch(writer.candidates, search)));
+                .anyMatch(writer ->
+                        searchLocks.createTest(writer.candidates, searches).runSlice(slice) == MatchTest.Outcome.MATCH);
     }
 
     /** Returns one of {@code accessSets} whose reads a writer that is older than {@code key} invalidates, or null. */
-    public @Nullable AccessSet findExcludedRead(TransactionKey key, List<AccessSet> accessSets) {
+    @Nullable
+    AccessSet findExcludedRead(TransactionKey key, List<AccessSet> accessSets) {
         if (writers.isEmpty()) {
             return null;
         }

@@ -45,6 +45,15 @@ final class WriteCandidates {
         updateIndex = isIndexed ? new WriteIndex<>(updates, WriteCandidates::getUpdatedValues) : null;
     }
 
+    int getCount() {
+        return creations.size() + updates.size();
+    }
+
+    /** Returns the access sets that write properties. */
+    List<AccessSet> getUpdates() {
+        return updates;
+    }
+
     /** Returns the mutations that create a vertex or the outgoing half of an edge, and may match {@code search}. */
     List<Mutation> selectCreations(SearchCondition search) {
         return creationIndex == null ? creations : selectItems(creations, creationIndex.findElements(search));
