@@ -130,6 +130,7 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [release-check-0.3.0](measurements/release-check-0.3.0.md) | The release check of 0.3.0 |
 | [performance-0.3.0](measurements/performance-0.3.0.md) | What the fixes of release 0.3.0 cost |
 | [boundedness](measurements/boundedness.md) | What grows during an hour of load |
+| [figures-of-earlier-releases](measurements/figures-of-earlier-releases.md) | What the manual reported for releases 0.1.0 to 0.3.0 |
 | [time-at-full-size](measurements/time-at-full-size.md) | Where the time goes on 120 machines, against the limits |
 
 ## Verification
