@@ -3,7 +3,6 @@ package io.stratagraph.bench;
 import io.stratagraph.bench.client.Servers;
 import io.stratagraph.bench.client.StockSender;
 import io.stratagraph.bench.data.DatasetSpec;
-import io.stratagraph.bench.data.IdFormat;
 import io.stratagraph.bench.load.DatasetLoader;
 import io.stratagraph.cli.options.OutputOptions;
 import io.stratagraph.client.load.BulkLoader;
@@ -25,9 +24,6 @@ final class BenchLoadCommand implements Callable<Integer> {
     @Option(names = "--seed", description = "The seed of the data (default: ${DEFAULT-VALUE}).")
     private long seed = 1;
 
-    @Option(names = "--ids", description = "Vertex ids: integer (default), string or janusgraph.")
-    private IdFormat idFormat = IdFormat.INTEGER;
-
     @Option(
             names = "--through-gremlin",
             description = "Load with Gremlin requests alone, into a server that already has the schema.")
@@ -41,6 +37,9 @@ final class BenchLoadCommand implements Callable<Integer> {
             paramLabel = "N",
             description = "The most batches in flight (default: 8 per front server).")
     private int concurrency;
+
+    @Mixin
+    private DatasetOptions datasetOptions;
 
     @Mixin
     private ServerOptions serverOptions;
@@ -62,7 +61,7 @@ final class BenchLoadCommand implements Callable<Integer> {
         try (StockSender gremlin = new StockSender(servers, usesGremlin ? 4 : 1)) {
             DatasetLoader loader = new DatasetLoader(
                     gremlin,
-                    new DatasetSpec(edgeCount, seed, idFormat),
+                    datasetOptions.toSpec(edgeCount, seed),
                     concurrency,
                     command.commandLine().getErr());
             summary = usesGremlin

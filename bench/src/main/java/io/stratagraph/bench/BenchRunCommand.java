@@ -2,6 +2,7 @@ package io.stratagraph.bench;
 
 import static io.stratagraph.bench.OptionRanges.requireWithin;
 
+import io.stratagraph.bench.data.Mix;
 import io.stratagraph.bench.report.ClusterMonitor;
 import io.stratagraph.bench.report.ProcessMonitor;
 import io.stratagraph.bench.report.ReportFormatter;
@@ -11,6 +12,7 @@ import io.stratagraph.bench.run.Benchmark;
 import io.stratagraph.bench.run.RateSearch;
 import io.stratagraph.bench.run.RunSettings;
 import io.stratagraph.cli.options.OutputOptions;
+import io.stratagraph.model.CommandException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +40,11 @@ final class BenchRunCommand implements Callable<Integer> {
             names = "--find-max-rate",
             description = "Starting at --rate, search for the highest rate within the limits.")
     private boolean findsMaxRate;
+
+    @Option(
+            names = "--mix",
+            description = "Fail unless the graph was loaded for this mix. The traffic always follows the graph's.")
+    private @Nullable Mix mix;
 
     @Option(names = "--windows", description = "Also report each second's percentiles and failures.")
     private boolean recordsWindows;
@@ -81,6 +88,12 @@ final class BenchRunCommand implements Callable<Integer> {
         RunSettings settings =
                 traffic.toSettings(serverOptions.toServers(), generatorIndex, generatorCount, recordsWindows);
         try (Benchmark benchmark = new Benchmark(settings, createMonitor(), output::printProgress)) {
+            Mix loadedMix = benchmark.getDataset().getSpec().mix();
+            if (mix != null && mix != loadedMix) {
+                throw new CommandException(
+                        "The graph was loaded for mix=%s; run `bench load --mix %s` on an empty cluster"
+                                .formatted(loadedMix, mix));
+            }
             if (findsMaxRate) {
                 return findMaxRate(benchmark);
             }

@@ -8,7 +8,6 @@ import io.stratagraph.bench.client.Servers;
 import io.stratagraph.bench.client.StockSender;
 import io.stratagraph.bench.cluster.TemporaryCluster;
 import io.stratagraph.bench.data.DatasetSpec;
-import io.stratagraph.bench.data.IdFormat;
 import io.stratagraph.bench.load.DatasetLoader;
 import io.stratagraph.bench.report.ClusterMonitor;
 import io.stratagraph.bench.report.RunResult;
@@ -18,8 +17,10 @@ import io.stratagraph.client.AdminClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
@@ -44,17 +45,17 @@ final class CapacityCommand implements Callable<Integer> {
     @Option(names = "--edges", paramLabel = "N", description = "The number of edges.")
     private long edgeCount = 2_000_000;
 
-    @Option(names = "--ids", description = "Vertex ids: integer or string.")
-    private IdFormat idFormat = IdFormat.INTEGER;
-
     @Option(
             names = "--start-rate",
             paramLabel = "R",
             description = "The rate of the warm-up and of the first trial; 0 is 1,250 per server core, at most 20,000.")
     private int startRate;
 
-    @Option(names = "--warm-up", paramLabel = "SECONDS", description = "Traffic before the first trial.")
-    private int warmUpSeconds = 15;
+    @Option(
+            names = "--warm-up",
+            paramLabel = "SECONDS",
+            description = "Traffic before the first trial (default: 15, or 45 with --rates).")
+    private @Nullable Integer warmUpSeconds;
 
     @Option(names = "--trials", paramLabel = "N", description = "The measured trials of a search.")
     private int trialCount = 18;
@@ -83,6 +84,9 @@ final class CapacityCommand implements Callable<Integer> {
     private double maxStolenPercent = 2;
 
     @Mixin
+    private DatasetOptions datasetOptions;
+
+    @Mixin
     private TemporaryClusterOptions clusterOptions;
 
     @Mixin
@@ -102,7 +106,7 @@ final class CapacityCommand implements Callable<Integer> {
                 startRate > 0
                         ? startRate
                         : Math.min(MAX_DEFAULT_START_RATE, START_RATE_PER_CORE * clusterOptions.getServerCoreCount()),
-                warmUpSeconds,
+                getWarmUpSeconds(),
                 generator.getFinalCheckCount(),
                 maxStolenPercent,
                 generator::getLatencyLimitMillis);
@@ -115,10 +119,15 @@ final class CapacityCommand implements Callable<Integer> {
         return (rates.isEmpty() ? report.capacity() != null : report.rates().size() == rates.size()) ? 0 : 1;
     }
 
+    /** The cost of an operation falls for about 40 s of traffic. A search spends most of that time on its approach. */
+    private int getWarmUpSeconds() {
+        return Objects.requireNonNullElse(warmUpSeconds, rates.isEmpty() ? 15 : 45);
+    }
+
     private void validateOptions() throws IOException {
         requireWithin(command, "--edges", edgeCount, DatasetSpec.MIN_EDGE_COUNT, DatasetSpec.MAX_EDGE_COUNT);
         requireWithin(command, "--start-rate", startRate, 0, MAX_RATE);
-        requireWithin(command, "--warm-up", warmUpSeconds, 0, 3600);
+        requireWithin(command, "--warm-up", getWarmUpSeconds(), 0, 3600);
         requireWithin(command, "--trials", trialCount, 2, 1000);
         requireWithin(command, "--trial-operations", trialOperationCount, 100, 100_000_000);
         requireWithin(command, "--duration", durationSeconds, 1, 3600);
@@ -145,7 +154,7 @@ final class CapacityCommand implements Callable<Integer> {
         try (StockSender gremlin = new StockSender(servers, 1)) {
             DatasetLoader loader = new DatasetLoader(
                     gremlin,
-                    new DatasetSpec(edgeCount, 1, idFormat),
+                    datasetOptions.toSpec(edgeCount, 1),
                     0,
                     command.commandLine().getErr());
             output.printProgress(

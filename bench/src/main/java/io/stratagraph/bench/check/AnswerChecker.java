@@ -67,7 +67,7 @@ public final class AnswerChecker {
         }
         Schedule schedule = writes.getLastSchedule();
         int writeHorizon = schedule.getFirstWriteAfter(receiveMicros + schedule.getClockSkewMicros());
-        Visibility visibility = new Visibility(schedule.firstWrite(), sendMicros, writeHorizon);
+        Visibility visibility = new Visibility(schedule.firstWrite(), sendMicros, writeHorizon, request.lowerBound());
         return checkRead(request, results, visibility, MAX_LOOKUPS_UNDER_LOAD);
     }
 
@@ -77,7 +77,7 @@ public final class AnswerChecker {
      * @throws WrongAnswerException if the answer is not valid
      */
     public void checkAfterRun(Request request, List<?> results) {
-        checkRead(request, results, getFinalVisibility(), Long.MAX_VALUE);
+        checkRead(request, results, getFinalVisibility(request), Long.MAX_VALUE);
     }
 
     /** Returns {@code request}, or a link count in place of a two-hop count that has several valid final answers. */
@@ -85,12 +85,12 @@ public final class AnswerChecker {
         if (request.operation() != Operation.TWO_HOP_COUNT) {
             return request;
         }
-        Bounds bounds = traversals.getFlaggedCountBounds(request.key(), getFinalVisibility());
+        Bounds bounds = traversals.getTwoHopCountBounds(request, getFinalVisibility(request));
         return bounds.min() == bounds.max() ? request : new Request(Operation.LINK_COUNT, request.key());
     }
 
-    private Visibility getFinalVisibility() {
-        return new Visibility(writes.getWriteCount(), Long.MAX_VALUE, writes.getWriteCount());
+    private Visibility getFinalVisibility(Request request) {
+        return new Visibility(writes.getWriteCount(), Long.MAX_VALUE, writes.getWriteCount(), request.lowerBound());
     }
 
     private boolean checkRead(Request request, List<?> results, Visibility visibility, long maxLookupCount) {
@@ -98,7 +98,7 @@ public final class AnswerChecker {
         switch (request.operation()) {
             case ONE_HOP -> traversals.checkOneHop(key, results, visibility);
             case TWO_HOP_COUNT -> {
-                Bounds bounds = traversals.getFlaggedCountBounds(key, visibility);
+                Bounds bounds = traversals.getTwoHopCountBounds(request, visibility);
                 Answers.requireWithin("count", Answers.getSingleLong(results), bounds.min(), bounds.max());
             }
             case FOUR_HOP -> {
@@ -106,7 +106,7 @@ public final class AnswerChecker {
             }
             case LINK_COUNT -> traversals.checkLinkCount(key, results, visibility);
             case HOURLY_TOTAL -> payments.checkHourlyTotal(request, results, visibility);
-            case NEWEST_PAYMENTS -> payments.checkNewestPayments(key, results, visibility);
+            case NEWEST_PAYMENTS -> payments.checkNewestPayments(request, results, visibility);
             case BY_EMAIL -> searches.checkEmail(key, results, visibility);
             case BY_PHONE -> searches.checkPhone(key, results);
             case IP_RANGE -> searches.checkIpRange(request, results, visibility);

@@ -51,7 +51,7 @@ final class FourHopPathSearch {
     }
 
     boolean findPath(int end) {
-        if (containsAny(thirdHop, links.getGeneratedIdentifiers(end))) {
+        if (containsAny(thirdHop, links.getGeneratedIdentifiers(end, visibility))) {
             return true;
         }
         Neighbors identifiers = getNeighbors(end, MAX_ENUMERATED_DEGREE);

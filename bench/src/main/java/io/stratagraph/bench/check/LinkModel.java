@@ -91,10 +91,10 @@ final class LinkModel {
     boolean isPossibleLink(int account, int identifier, Visibility visibility) {
         int edge = firstEdgeByPair.get(getPair(account, identifier));
         return (edge >= 0 && edge < visibility.writeHorizon())
-                || dataset.getLinks().hasLink(account, identifier);
+                || (dataset.getLinks().hasLink(account, identifier) && isInWindow(account, identifier, visibility));
     }
 
-    /** Returns whether {@code vertex} certainly has more than {@code degree} possible neighbors, without listing them. */
+    /** Returns whether {@code vertex} certainly has more than {@code degree} possible neighbors in all windows together, without listing them. */
     boolean exceedsDegree(int vertex, Visibility visibility, int degree) {
         return edgesByVertex.countBelow(vertex, visibility.writeHorizon(), degree) > degree
                 || (vertex < dataset.getVertexCount()
@@ -102,10 +102,44 @@ final class LinkModel {
     }
 
     /** Returns the generated links alone, which takes no memory access. */
-    Neighbors getGeneratedIdentifiers(int account) {
+    Neighbors getGeneratedIdentifiers(int account, Visibility visibility) {
         int[] identifiers = new int[GeneratedLinks.MAX_LINKS_PER_ACCOUNT];
-        int count = dataset.getLinks().getIdentifiers(account, identifiers);
+        int count = copyGeneratedIdentifiers(account, visibility, identifiers);
         return new Neighbors(identifiers, count, count, false);
+    }
+
+    /** Stores the generated identifiers in the window at the start of {@code identifiers}, and returns their number. */
+    private int copyGeneratedIdentifiers(int account, Visibility visibility, int[] identifiers) {
+        int linkCount = dataset.getLinks().getIdentifiers(account, identifiers);
+        int count = 0;
+        for (int index = 0; index < linkCount; index++) {
+            if (isInWindow(account, identifiers[index], visibility)) {
+                identifiers[count++] = identifiers[index];
+            }
+        }
+        return count;
+    }
+
+    /** Stores the generated accounts in the window while {@code accounts} has room. Returns their number, but at most one more than fit. */
+    private int copyGeneratedAccounts(int identifier, Visibility visibility, int[] accounts) {
+        int count = 0;
+        for (int position = generatedAccounts.getStart(identifier);
+                position < generatedAccounts.getEnd(identifier);
+                position++) {
+            int account = generatedAccounts.getValue(position);
+            if (isInWindow(account, identifier, visibility)) {
+                if (count == accounts.length) {
+                    return count + 1;
+                }
+                accounts[count++] = account;
+            }
+        }
+        return count;
+    }
+
+    private boolean isInWindow(int account, int identifier, Visibility visibility) {
+        return visibility.linkedSinceMillis() == 0
+                || dataset.getLinks().getCreatedAtMillis(account, identifier) >= visibility.linkedSinceMillis();
     }
 
     /** Returns at most {@code maxCount} neighbors, generated ones first; for an account, {@code maxCount} is at least 10. */
@@ -113,17 +147,13 @@ final class LinkModel {
         boolean isAccount = dataset.getKind(vertex) == VertexKind.ACCOUNT;
         int writtenStart = edgesByVertex.getStart(vertex);
         int writtenCount = edgesByVertex.countBelow(vertex, visibility.writeHorizon(), maxCount);
-        int generatedCount = isAccount
+        int maxGeneratedCount = isAccount
                 ? GeneratedLinks.MAX_LINKS_PER_ACCOUNT
                 : generatedAccounts.getEnd(vertex) - generatedAccounts.getStart(vertex);
-        int[] vertices = new int[Math.min(maxCount, generatedCount + writtenCount)];
-        if (isAccount) {
-            generatedCount = dataset.getLinks().getIdentifiers(vertex, vertices);
-        } else {
-            for (int index = 0; index < Math.min(generatedCount, maxCount); index++) {
-                vertices[index] = generatedAccounts.getValue(generatedAccounts.getStart(vertex) + index);
-            }
-        }
+        int[] vertices = new int[Math.min(maxCount, maxGeneratedCount + writtenCount)];
+        int generatedCount = isAccount
+                ? copyGeneratedIdentifiers(vertex, visibility, vertices)
+                : copyGeneratedAccounts(vertex, visibility, vertices);
         int count = Math.min(maxCount, generatedCount + writtenCount);
         int requiredCount = Math.min(maxCount, generatedCount);
         int optionalStart = count;

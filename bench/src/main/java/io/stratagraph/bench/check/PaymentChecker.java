@@ -87,10 +87,13 @@ final class PaymentChecker {
     }
 
     /** Every result must be a payment, and no required payment may be newer than the last result. */
-    void checkNewestPayments(int sellerRank, List<?> results, Visibility visibility) {
+    void checkNewestPayments(Request request, List<?> results, Visibility visibility) {
+        int sellerRank = request.key();
         Answers.requireWithin("result count", results.size(), 0, NEWEST_PAYMENT_LIMIT);
         int seller = generated.getSellers().getVertex(sellerRank);
         List<Payment> unmatched = parsePayments(seller, results);
+        unmatched.forEach(payment ->
+                Answers.requireWithin("amount", payment.amount(), request.minAmount(), GeneratedPayments.MAX_AMOUNT));
         long oldestMillis = results.size() < NEWEST_PAYMENT_LIMIT
                 ? Long.MIN_VALUE
                 : unmatched.getLast().createdAtMillis();
@@ -103,13 +106,16 @@ final class PaymentChecker {
             if (payment.createdAtMillis() < oldestMillis) {
                 break;
             }
+            if (payment.amount() < request.minAmount()) {
+                continue;
+            }
             if (outcomes.isRequired(write, visibility)) {
                 matchRequiredPayment(payment, unmatched, oldestMillis);
             } else {
                 optional.add(payment);
             }
         }
-        for (Payment payment : generated.getNewestPayments(sellerRank, NEWEST_PAYMENT_LIMIT)) {
+        for (Payment payment : generated.getNewestPayments(sellerRank, request.minAmount(), NEWEST_PAYMENT_LIMIT)) {
             if (payment.createdAtMillis() >= expiredBeforeMillis) {
                 matchRequiredPayment(payment, unmatched, oldestMillis);
             }

@@ -9,6 +9,7 @@ import io.stratagraph.bench.check.LinkModel.Neighbors;
 import io.stratagraph.bench.data.Dataset;
 import io.stratagraph.bench.data.PropertyKeys;
 import io.stratagraph.bench.data.VertexKind;
+import io.stratagraph.bench.traffic.Request;
 import io.stratagraph.bench.traffic.WriteLog;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -106,8 +107,9 @@ final class TraversalChecker {
         };
     }
 
-    /** Returns the bounds of the number of flagged accounts within two hops. They are equal if no limit applies. */
-    Bounds getFlaggedCountBounds(int account, Visibility visibility) {
+    /** Returns the bounds of the number of matching accounts within two hops. They are equal if no limit applies. */
+    Bounds getTwoHopCountBounds(Request request, Visibility visibility) {
+        int account = request.key();
         int maxResultCount = NEIGHBOR_LIMIT * NEIGHBOR_LIMIT;
         if (links.exceedsDegree(account, visibility, MAX_ENUMERATED_DEGREE)) {
             return new Bounds(0, maxResultCount);
@@ -128,7 +130,9 @@ final class TraversalChecker {
                     && accounts.isWithin(NEIGHBOR_LIMIT);
             for (int position = 0; position < accounts.count(); position++) {
                 int neighbor = accounts.vertices()[position];
-                if (dataset.isFlagged(neighbor)) {
+                if (request.minRiskScore() > 0
+                        ? dataset.getRiskScore(neighbor) >= request.minRiskScore()
+                        : dataset.isFlagged(neighbor)) {
                     possible.add(neighbor);
                     if (isFullyVisited && position < accounts.requiredCount()) {
                         required.add(neighbor);
@@ -142,7 +146,11 @@ final class TraversalChecker {
     /** Returns false if the path search spent {@code maxLookupCount} before it had confirmed every result. */
     boolean checkFourHop(int account, List<?> results, Visibility visibility, long maxLookupCount) {
         IntSet returned = Answers.toDistinctVertices(dataset, results);
-        Answers.requireWithin("result count", returned.size(), 1, FOUR_HOP_RESULT_LIMIT);
+        // Every link can be followed back, so a traversal that leaves the account has a result.
+        int minCount = Math.min(
+                1,
+                links.getNeighbors(account, visibility, MAX_ENUMERATED_DEGREE).requiredCount());
+        Answers.requireWithin("result count", returned.size(), minCount, FOUR_HOP_RESULT_LIMIT);
         if (returned.size() < FOUR_HOP_RESULT_LIMIT) {
             getRequiredFourHopResults(account, visibility).forEach(vertex -> {
                 if (!returned.contains(vertex)) {

@@ -103,6 +103,11 @@ public final class Dataset {
                 || flaggedHash.getInt(account, 1000) < FLAGGED_PER_THOUSAND;
     }
 
+    /** Risk scores are uniform in [0, 1). */
+    public double getRiskScore(int account) {
+        return valueHash.getDouble(account);
+    }
+
     /** Fingerprints are unique because the hash is a bijection of its index. */
     public String getFingerprint(int card) {
         return HexFormat.of().toHexDigits(valueHash.getLong(card));
@@ -126,7 +131,7 @@ public final class Dataset {
                 properties.put(
                         PropertyKeys.LAST_PAYMENT_AT,
                         GeneratedPayments.FIRST_MILLIS + valueHash.getLong(~vertex, GeneratedPayments.SPAN_MILLIS));
-                properties.put(PropertyKeys.RISK_SCORE, valueHash.getDouble(vertex));
+                properties.put(PropertyKeys.RISK_SCORE, getRiskScore(vertex));
                 properties.put(PropertyKeys.FLAGGED, isFlagged(vertex));
             }
             case CARD -> {

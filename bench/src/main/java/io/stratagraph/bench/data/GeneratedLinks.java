@@ -27,11 +27,13 @@ public final class GeneratedLinks {
     private final IdentifierRange[] ranges;
     private final SeededHash ringHash;
     private final SeededHash degreeHash;
+    private final SeededHash timeHash;
 
     GeneratedLinks(Dataset dataset, SeededHash hash) {
         this.accountCount = dataset.getCount(VertexKind.ACCOUNT);
         this.ringHash = hash.derive("ring");
         this.degreeHash = hash.derive("degree");
+        this.timeHash = hash.derive("time");
         this.ranges = new IdentifierRange[] {
             createRange(dataset, VertexKind.CARD, 4, hash),
             createRange(dataset, VertexKind.DEVICE, 6, hash),
@@ -89,6 +91,16 @@ public final class GeneratedLinks {
             }
         }
         return size;
+    }
+
+    /** Returns the time by which {@code fraction} of the links, a value in [0, 1), had been created. */
+    public static long getTimeAtFraction(double fraction) {
+        return GeneratedPayments.FIRST_MILLIS + (long) (fraction * GeneratedPayments.SPAN_MILLIS);
+    }
+
+    /** Returns the {@code created_at} of a link, which only {@link Mix#WINDOWED} stores. */
+    public long getCreatedAtMillis(int account, int identifier) {
+        return getTimeAtFraction(timeHash.getDouble((long) account << Integer.SIZE | identifier));
     }
 
     public boolean hasLink(int account, int identifier) {

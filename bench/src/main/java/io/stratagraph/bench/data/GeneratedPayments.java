@@ -1,5 +1,8 @@
 package io.stratagraph.bench.data;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * The generated {@code paid} edges, computable from either end without an index.
  *
@@ -62,13 +65,16 @@ public final class GeneratedPayments {
         return createPayment(rank, number, first, end);
     }
 
-    /** Returns at most {@code limit} payments to the seller of {@code rank}, newest first. */
-    public Payment[] getNewestPayments(int rank, int limit) {
+    /** Returns at most {@code limit} payments of at least {@code minAmount} to the seller of {@code rank}, newest first. */
+    public List<Payment> getNewestPayments(int rank, long minAmount, int limit) {
         long first = getFirstNumber(rank);
         long end = getFirstNumber(rank + 1);
-        Payment[] payments = new Payment[(int) Math.min(limit, end - first)];
-        for (int index = 0; index < payments.length; index++) {
-            payments[index] = createPayment(rank, end - 1 - index, first, end);
+        List<Payment> payments = new ArrayList<>();
+        for (long number = end - 1; number >= first && payments.size() < limit; number--) {
+            Payment payment = createPayment(rank, number, first, end);
+            if (payment.amount() >= minAmount) {
+                payments.add(payment);
+            }
         }
         return payments;
     }

@@ -3,6 +3,7 @@ package io.stratagraph.bench.load;
 import io.stratagraph.bench.data.Dataset;
 import io.stratagraph.bench.data.GeneratedLinks;
 import io.stratagraph.bench.data.GeneratedPayments;
+import io.stratagraph.bench.data.Mix;
 import io.stratagraph.bench.data.PropertyKeys;
 import io.stratagraph.bench.data.VertexKind;
 import io.stratagraph.client.load.BatchSource;
@@ -108,7 +109,11 @@ public record DatasetBatches(Dataset dataset, int batchRowCount) {
         int[] identifiers = new int[GeneratedLinks.MAX_LINKS_PER_ACCOUNT];
         int linkCount = dataset.getLinks().getIdentifiers(account, identifiers);
         for (int index = 0; index < linkCount; index++) {
-            rows.add(createEdge(account, identifiers[index], 0, Map.of()));
+            Map<String, Object> properties = dataset.getSpec().mix() == Mix.WINDOWED
+                    ? Map.of(
+                            PropertyKeys.CREATED_AT, dataset.getLinks().getCreatedAtMillis(account, identifiers[index]))
+                    : Map.of();
+            rows.add(createEdge(account, identifiers[index], 0, properties));
         }
         GeneratedPayments payments = dataset.getPayments();
         long firstSlot = payments.getFirstSlot(account);

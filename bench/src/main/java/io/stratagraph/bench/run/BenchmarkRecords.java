@@ -3,6 +3,11 @@ package io.stratagraph.bench.run;
 import io.stratagraph.bench.client.RequestFailure;
 import io.stratagraph.bench.client.StockSender;
 import io.stratagraph.bench.data.DatasetSpec;
+import io.stratagraph.bench.data.IdFormat;
+import io.stratagraph.bench.data.Mix;
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.typed.Codecs;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -60,13 +65,44 @@ public final class BenchmarkRecords {
     /** The state of {@code bench load} on a graph. */
     public record LoadState(DatasetSpec spec, int batchRowCount, boolean isComplete) {}
 
+    /** The fields that a load state has stored in every release. Any mix but the standard one follows them. */
+    record StoredLoadState(long edgeCount, long seed, IdFormat idFormat, int batchRowCount, boolean isComplete) {}
+
+    static final Codec<LoadState> LOAD_STATE_CODEC =
+            Codec.of(BenchmarkRecords::encodeLoadState, BenchmarkRecords::decodeLoadState);
+
+    private static void encodeLoadState(ByteWriter writer, LoadState state) {
+        DatasetSpec spec = state.spec();
+        Codecs.forType(StoredLoadState.class)
+                .encode(
+                        writer,
+                        new StoredLoadState(
+                                spec.edgeCount(),
+                                spec.seed(),
+                                spec.idFormat(),
+                                state.batchRowCount(),
+                                state.isComplete()));
+        if (spec.mix() != Mix.STANDARD) {
+            Codecs.forType(Mix.class).encode(writer, spec.mix());
+        }
+    }
+
+    private static LoadState decodeLoadState(ByteReader reader) {
+        StoredLoadState stored = Codecs.forType(StoredLoadState.class).decode(reader);
+        Mix mix = reader.hasRemaining() ? Codecs.forType(Mix.class).decode(reader) : Mix.STANDARD;
+        return new LoadState(
+                new DatasetSpec(stored.edgeCount(), stored.seed(), stored.idFormat(), mix),
+                stored.batchRowCount(),
+                stored.isComplete());
+    }
+
     public @Nullable LoadState readLoadState() {
         byte[] bytes = read(Kind.DATASET, 0, 0);
-        return bytes == null ? null : Codecs.forType(LoadState.class).fromBytes(bytes);
+        return bytes == null ? null : LOAD_STATE_CODEC.fromBytes(bytes);
     }
 
     public void writeLoadState(LoadState state) {
-        write(Kind.DATASET, 0, 0, Codecs.forType(LoadState.class).toBytes(state));
+        write(Kind.DATASET, 0, 0, LOAD_STATE_CODEC.toBytes(state));
     }
 
     void write(Kind kind, int runNumber, int generatorIndex, byte[] content) {

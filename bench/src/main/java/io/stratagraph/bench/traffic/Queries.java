@@ -15,6 +15,7 @@ import static org.apache.tinkerpop.gremlin.util.CollectionUtil.asMap;
 import io.stratagraph.bench.client.Query;
 import io.stratagraph.bench.client.Query.Shape;
 import io.stratagraph.bench.data.Dataset;
+import io.stratagraph.bench.data.Mix;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +24,10 @@ import org.apache.tinkerpop.gremlin.process.traversal.Order;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.Scope;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
 import org.apache.tinkerpop.gremlin.structure.Direction;
+import org.apache.tinkerpop.gremlin.structure.Edge;
 import org.apache.tinkerpop.gremlin.structure.T;
 import org.apache.tinkerpop.gremlin.structure.Vertex;
 
@@ -39,7 +42,7 @@ public final class Queries {
     public static final String COUNT_KEY = "count";
     public static final String SUM_KEY = "sum";
 
-    private static final String[] LINKS = {"uses_card", "uses_device", "ships_to"};
+    static final String[] LINKS = {"uses_card", "uses_device", "ships_to"};
 
     // Each shape's comment lists its arguments.
 
@@ -52,21 +55,13 @@ public final class Queries {
             .property(CREATED_AT, arguments.get(3))
             .count();
     /** account, device, ip_number */
-    private static final Shape LINK_DEVICE = (g, arguments) -> g.V(arguments.get(1))
-            .property(single, IP_NUMBER, arguments.get(2))
-            .mergeE(asMap(T.label, "uses_device", Direction.OUT, arguments.get(0), Direction.IN, arguments.get(1)))
-            .count();
+    private static final Shape LINK_DEVICE =
+            (g, arguments) -> linkDevice(g, arguments).count();
+
     /** account, card, email, then the keys and values of the account's other properties */
-    private static final Shape MERGE_ACCOUNT = (g, arguments) -> {
-        Map<Object, Object> onCreate =
-                asMap(arguments.subList(3, arguments.size()).toArray());
-        onCreate.put(T.id, arguments.get(0));
-        return g.mergeV(asMap(T.label, "account", EMAIL, arguments.get(2)))
-                .option(Merge.onCreate, onCreate)
-                .addE("uses_card")
-                .to(__.V(arguments.get(1)))
-                .count();
-    };
+    private static final Shape MERGE_ACCOUNT =
+            (g, arguments) -> mergeAccount(g, arguments).count();
+
     /** card, status, time */
     private static final Shape FLAG_CARD = (g, arguments) -> g.V(arguments.get(0))
             .property(single, STATUS, arguments.get(1))
@@ -129,6 +124,11 @@ public final class Queries {
     }
 
     public Query buildQuery(Request request) {
+        Query query = buildStandardQuery(request);
+        return dataset.getSpec().mix() == Mix.WINDOWED ? WindowedQueries.convertQuery(query, request, writes) : query;
+    }
+
+    private Query buildStandardQuery(Request request) {
         int key = request.key();
         return switch (request.operation()) {
             case ADD_PAYMENT ->
@@ -176,6 +176,22 @@ public final class Queries {
 
     private Object getTargetId(int write) {
         return dataset.getId(writes.getTarget(write));
+    }
+
+    static GraphTraversal<Vertex, Edge> linkDevice(GraphTraversalSource g, List<Object> arguments) {
+        return g.V(arguments.get(1))
+                .property(single, IP_NUMBER, arguments.get(2))
+                .mergeE(asMap(T.label, "uses_device", Direction.OUT, arguments.get(0), Direction.IN, arguments.get(1)));
+    }
+
+    static GraphTraversal<Vertex, Edge> mergeAccount(GraphTraversalSource g, List<Object> arguments) {
+        Map<Object, Object> onCreate =
+                asMap(arguments.subList(3, arguments.size()).toArray());
+        onCreate.put(T.id, arguments.get(0));
+        return g.mergeV(asMap(T.label, "account", EMAIL, arguments.get(2)))
+                .option(Merge.onCreate, onCreate)
+                .addE("uses_card")
+                .to(__.V(arguments.get(1)));
     }
 
     private static GraphTraversal<Vertex, Vertex> addTwoHops(GraphTraversal<Vertex, Vertex> traversal, int limit) {

@@ -1,6 +1,9 @@
 package io.stratagraph.bench.traffic;
 
 import io.stratagraph.bench.data.Dataset;
+import io.stratagraph.bench.data.GeneratedLinks;
+import io.stratagraph.bench.data.GeneratedPayments;
+import io.stratagraph.bench.data.Mix;
 import io.stratagraph.bench.data.SeededHash;
 import io.stratagraph.bench.data.VertexKind;
 import io.stratagraph.bench.data.ZipfDistribution;
@@ -14,10 +17,16 @@ public final class RequestSampler {
     /** The expected number of devices in a searched range, so that most searches reach their limit of 50. */
     private static final long DEVICES_PER_RANGE = 64;
 
+    /** A window leaves out up to this share of the generated links, and a range of amounts up to this share of the payments. */
+    private static final double MAX_EXCLUDED_SHARE = 0.5;
+
+    private static final double LOWEST_RISK_THRESHOLD = 0.9;
+
     private final WriteLog writes;
     private final Dataset dataset;
     private final StartKeys startKeys;
     private final SeededHash hash;
+    private final SeededHash boundHash;
     private final ZipfDistribution accountKeys;
     private final ZipfDistribution deviceKeys;
 
@@ -31,6 +40,7 @@ public final class RequestSampler {
         this.writes = writes;
         this.dataset = writes.getDataset();
         this.hash = new SeededHash(schedule.seed()).derive("reads after write " + schedule.firstWrite());
+        this.boundHash = hash.derive("bounds");
         this.accountKeys = dataset.createKeyDistribution(VertexKind.ACCOUNT);
         this.deviceKeys = dataset.createKeyDistribution(VertexKind.DEVICE);
     }
@@ -46,6 +56,29 @@ public final class RequestSampler {
 
     /** Returns a traversal or a search whose time windows end at {@code nowMillis}. */
     public Request getRead(long operationIndex, long nowMillis) {
+        Request read = getStandardRead(operationIndex, nowMillis);
+        return dataset.getSpec().mix() == Mix.WINDOWED ? addBounds(read, operationIndex) : read;
+    }
+
+    /** Every request has bounds of its own, so that no server can reuse a filtered result. */
+    private Request addBounds(Request read, long operationIndex) {
+        double excludedShare = MAX_EXCLUDED_SHARE * boundHash.getDouble(2 * operationIndex);
+        long sinceMillis = GeneratedLinks.getTimeAtFraction(excludedShare);
+        return switch (read.operation()) {
+            case ONE_HOP, FOUR_HOP -> new Request(read.operation(), read.key(), sinceMillis, Long.MAX_VALUE);
+            case TWO_HOP_COUNT -> {
+                double minRiskScore = LOWEST_RISK_THRESHOLD
+                        + (1 - LOWEST_RISK_THRESHOLD) * boundHash.getDouble(2 * operationIndex + 1);
+                yield new Request(read.operation(), read.key(), sinceMillis, Long.MAX_VALUE, 0, minRiskScore);
+            }
+            case NEWEST_PAYMENTS ->
+                new Request(
+                        read.operation(), read.key(), 0, 0, (long) (excludedShare * GeneratedPayments.MAX_AMOUNT), 0);
+            default -> read;
+        };
+    }
+
+    private Request getStandardRead(long operationIndex, long nowMillis) {
         long draw = operationIndex * 3;
         Category category = hash.getInt(draw, TRAVERSALS_PER_SEARCH + 1) == 0 ? Category.SEARCH : Category.TRAVERSAL;
         Operation operation = Operation.select(category, hash.getInt(draw + 1, 100));

@@ -1,10 +1,12 @@
 package io.stratagraph.bench.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.stratagraph.bench.data.Dataset;
 import io.stratagraph.bench.data.DatasetSpec;
 import io.stratagraph.bench.data.IdFormat;
+import io.stratagraph.bench.data.Mix;
 import io.stratagraph.bench.data.VertexKind;
 import io.stratagraph.bench.load.DatasetBatches;
 import io.stratagraph.bench.load.GremlinBatches;
@@ -20,11 +22,13 @@ import io.stratagraph.client.load.ProgressBar;
 import io.stratagraph.protocol.load.LoadResult;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.structure.Edge;
@@ -33,21 +37,34 @@ import org.apache.tinkerpop.gremlin.tinkergraph.structure.TinkerGraph;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs the traffic on TinkerGraph as the reference, on simulated time, with and without deliberate faults. */
 @Tag("slow")
+@ParameterizedClass
+@EnumSource(Mix.class)
 class AnswerCheckerTest {
-    private static final Dataset DATASET = new Dataset(new DatasetSpec(8_000, 3, IdFormat.STRING));
     private static final Schedule SCHEDULE = new Schedule(5, 0, 1_800_000_000_000_000L, 100, 4_000, 1);
     private static final List<Long> WRITE_RESULT = List.of(1L);
 
-    private final GeneratedIndexes generated = new GeneratedIndexes(DATASET);
-    private final WriteLog writes = new WriteLog(DATASET, List.of(SCHEDULE));
-    private final WriteOutcomes outcomes = new WriteOutcomes(writes);
-    private final RequestSampler sampler = new RequestSampler(writes);
-    private final Queries queries = new Queries(writes);
+    private final Dataset dataset;
+    private final GeneratedIndexes generated;
+    private final WriteLog writes;
+    private final WriteOutcomes outcomes;
+    private final RequestSampler sampler;
+    private final Queries queries;
     private final TinkerGraph graph = TinkerGraph.open();
     private long expiredBeforeMillis;
+
+    AnswerCheckerTest(Mix mix) {
+        this.dataset = new Dataset(new DatasetSpec(8_000, 3, IdFormat.STRING, mix));
+        this.generated = new GeneratedIndexes(dataset);
+        this.writes = new WriteLog(dataset, List.of(SCHEDULE));
+        this.outcomes = new WriteOutcomes(writes);
+        this.sampler = new RequestSampler(writes);
+        this.queries = new Queries(writes);
+    }
 
     @BeforeEach
     void loadGraph() throws InterruptedException {
@@ -59,7 +76,7 @@ class AnswerCheckerTest {
         }));
         try (BulkLoader loader =
                 new BulkLoader(sender, new ProgressBar(new PrintWriter(Writer.nullWriter())), 1, 1, false)) {
-            new DatasetBatches(DATASET, GremlinBatches.BATCH_ROW_COUNT).loadGraph(loader);
+            new DatasetBatches(dataset, GremlinBatches.BATCH_ROW_COUNT).loadGraph(loader);
         }
     }
 
@@ -89,6 +106,7 @@ class AnswerCheckerTest {
         expiredBeforeMillis = 1_703_000_000_000L;
         graph.traversal()
                 .E()
+                .hasLabel("paid")
                 .has("created_at", P.lt(expiredBeforeMillis))
                 .drop()
                 .iterate();
@@ -117,7 +135,7 @@ class AnswerCheckerTest {
     @Test
     void detectsWrongAmountsOfExpiredPayments() {
         expiredBeforeMillis = 1_710_000_000_000L;
-        graph.traversal().E().hasLabel("paid").property("amount", 1L).iterate();
+        graph.traversal().E().hasLabel("paid").property("amount", 99_999L).iterate();
         assertThat(runTraffic((request, _) -> executeRequest(request))).containsExactly(Operation.NEWEST_PAYMENTS);
     }
 
@@ -160,16 +178,33 @@ class AnswerCheckerTest {
 
     @Test
     void detectsAnswersForAnotherKey() {
-        int accountCount = DATASET.getCount(VertexKind.ACCOUNT);
-        Set<Operation> failed = runTraffic((request, _) -> executeRequest(
-                request.isWrite()
-                        ? request
-                        : new Request(
-                                request.operation(),
-                                (request.key() + 2) % accountCount,
-                                request.lowerBound(),
-                                request.upperBound())));
+        int accountCount = dataset.getCount(VertexKind.ACCOUNT);
+        Set<Operation> failed = runTraffic((request, _) ->
+                executeRequest(request.isWrite() ? request : request.withKey((request.key() + 2) % accountCount)));
         assertThat(failed).containsAll(EnumSet.range(Operation.ONE_HOP, Operation.BY_PHONE));
+    }
+
+    @Test
+    void detectsBoundsThatAreTooWideOrTooNarrow() {
+        assumeThat(dataset.getSpec().mix()).isEqualTo(Mix.WINDOWED);
+        long weekMillis = Duration.ofDays(7).toMillis();
+        runTraffic((request, _) -> executeRequest(request));
+        for (int sign : List.of(-1, 1)) {
+            assertThat(runFinalChecks(request -> shiftBounds(request, sign * weekMillis, 0, 0)))
+                    .contains(Operation.ONE_HOP, Operation.TWO_HOP_COUNT, Operation.FOUR_HOP);
+            assertThat(runFinalChecks(request -> shiftBounds(request, 0, sign * 5_000L, sign * 0.02)))
+                    .containsExactly(Operation.TWO_HOP_COUNT, Operation.NEWEST_PAYMENTS);
+        }
+    }
+
+    private static Request shiftBounds(Request request, long millis, long amount, double riskScore) {
+        return new Request(
+                request.operation(),
+                request.key(),
+                request.lowerBound() + millis,
+                request.upperBound(),
+                request.minAmount() + amount,
+                request.minRiskScore() + riskScore);
     }
 
     private List<?> executeRequest(Request request) {
@@ -201,8 +236,12 @@ class AnswerCheckerTest {
         return failed;
     }
 
-    /** Passes the outcomes through their exported form, as a real run does. */
     private Set<Operation> runFinalChecks() {
+        return runFinalChecks(UnaryOperator.identity());
+    }
+
+    /** Passes the outcomes through their exported form, as a real run does. The server executes {@code distortion} of each request. */
+    private Set<Operation> runFinalChecks(UnaryOperator<Request> distortion) {
         WriteOutcomes imported = new WriteOutcomes(writes);
         imported.importOutcomes(SCHEDULE, 0, outcomes.exportOutcomes(SCHEDULE, 0));
         AnswerChecker checker = new AnswerChecker(generated, imported, expiredBeforeMillis);
@@ -210,7 +249,7 @@ class AnswerCheckerTest {
         for (int index = 0; index < 2_000; index++) {
             Request request = checker.toExactRequest(sampler.getRead(index, SCHEDULE.getSendMicros(4_000) / 1000));
             try {
-                checker.checkAfterRun(request, executeRequest(request));
+                checker.checkAfterRun(request, executeRequest(distortion.apply(request)));
             } catch (WrongAnswerException exception) {
                 failed.add(request.operation());
             }

@@ -7,6 +7,7 @@ import io.netty.channel.EventLoop;
 import io.stratagraph.bench.data.Dataset;
 import io.stratagraph.bench.data.DatasetSpec;
 import io.stratagraph.bench.data.IdFormat;
+import io.stratagraph.bench.data.Mix;
 import io.stratagraph.bench.traffic.Queries;
 import io.stratagraph.bench.traffic.RequestSampler;
 import io.stratagraph.bench.traffic.Schedule;
@@ -26,7 +27,7 @@ import org.apache.tinkerpop.gremlin.util.message.ResponseStatusCode;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LeanSenderTest {
     private static final Query ANY_QUERY = new Query((g, _) -> g.V());
@@ -39,9 +40,9 @@ class LeanSenderTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"INTEGER", "STRING"})
-    void sendsTheBytesOfTheStockDriver(IdFormat idFormat) {
-        Dataset dataset = new Dataset(new DatasetSpec(10_000, 1, idFormat));
+    @CsvSource({"INTEGER, STANDARD", "STRING, STANDARD", "STRING, WINDOWED"})
+    void sendsTheBytesOfTheStockDriver(IdFormat idFormat, Mix mix) {
+        Dataset dataset = new Dataset(new DatasetSpec(10_000, 1, idFormat, mix));
         WriteLog writes = new WriteLog(dataset, List.of(new Schedule(1, 0, 0, 100, 500, 1)));
         RequestSampler sampler = new RequestSampler(writes);
         try (RecordingServer server = new RecordingServer(request -> List.of(ResponseMessage.build(request)

@@ -53,7 +53,7 @@ class DatasetTest {
                             .seller())
                     .isBetween(0, accountCount - 1);
         }
-        assertThat(payments.getNewestPayments(0, 100))
+        assertThat(payments.getNewestPayments(0, 0, 100))
                 .extracting(Payment::createdAtMillis)
                 .doesNotHaveDuplicates();
     }
@@ -68,7 +68,7 @@ class DatasetTest {
                 .sorted(Comparator.comparingLong(Payment::createdAtMillis).reversed())
                 .collect(Collectors.groupingBy(Payment::seller));
         for (int rank = 0; rank < accountCount; rank++) {
-            assertThat(List.of(payments.getNewestPayments(rank, Integer.MAX_VALUE)))
+            assertThat(payments.getNewestPayments(rank, 0, Integer.MAX_VALUE))
                     .isEqualTo(bySeller.getOrDefault(payments.getSellers().getVertex(rank), List.of()));
         }
     }

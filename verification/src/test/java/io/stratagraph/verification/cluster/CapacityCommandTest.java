@@ -30,8 +30,8 @@ class CapacityCommandTest {
     }
 
     @Test
-    void reportsTheCostsAtAFixedRate() throws IOException {
-        CommandResult result = runCapacity("--log-directory=" + logDirectory);
+    void reportsTheCostsOfTheWindowedMixAtAFixedRate() throws IOException {
+        CommandResult result = runCapacity("--mix=windowed", "--log-directory=" + logDirectory);
         assertThat(result.exitStatus()).as(result.errorOutput()).isZero();
         JsonNode root = Json.MAPPER.readTree(result.output());
         JsonNode report = root.at("/rates/0/report");
