@@ -233,7 +233,7 @@ public final class FrontServer implements AutoCloseable {
     public byte[] runOperation(String name, byte[] body) {
         ServerLane lane = lanes.getFirst().serverLane();
         AdminOperation operation = Objects.requireNonNull(lane.adminOperations().get(name));
-        return Futures.callOnLoop(lane.loop(), () -> lane.dispatcher().runOperation(_ -> {}, operation, body))
+        return Futures.callOnLoop(lane.loop(), () -> lane.dispatcher().runOperation(_ -> {}, "", operation, body))
                 .join();
     }
 

@@ -13,6 +13,22 @@ public record Version(long commitTimestamp, long transactionId) implements Compa
             },
             reader -> new Version(reader.readLong(), reader.readLong()));
 
+    /** Returns the highest version with {@code commitTimestamp}. */
+    public static Version getLastAt(long commitTimestamp) {
+        return new Version(commitTimestamp, Long.MAX_VALUE);
+    }
+
+    public static Version max(Version first, Version second) {
+        return first.compareTo(second) >= 0 ? first : second;
+    }
+
+    /** Returns the highest version below this one. */
+    public Version getPredecessor() {
+        return transactionId == Long.MIN_VALUE
+                ? getLastAt(commitTimestamp - 1)
+                : new Version(commitTimestamp, transactionId - 1);
+    }
+
     @Override
     public int compareTo(Version other) {
         int order = Long.compare(commitTimestamp, other.commitTimestamp);

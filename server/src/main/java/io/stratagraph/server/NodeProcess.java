@@ -66,8 +66,12 @@ final class NodeProcess {
 
     void startStorage(Path dataDirectory, int dataLoopCount, Duration rebuildDelay, RaftOptions raftOptions) {
         NettyRuntime runtime = createStatefulRuntime(dataDirectory, StorageLoops.computeTotalLoopCount(dataLoopCount));
-        StorageNode node = runtime.callAndWait(
-                        () -> StorageNode.open(runtime, config, raftOptions, PartitionOptions.DEFAULT, rebuildDelay))
+        StorageNode node = runtime.callAndWait(() -> StorageNode.open(
+                        runtime,
+                        config,
+                        raftOptions,
+                        PartitionOptions.DEFAULT.withErasurePeriod(raftOptions.maxEntryAge()),
+                        rebuildDelay))
                 .join();
         node.setWarm(false);
         node.setCompiling(true);

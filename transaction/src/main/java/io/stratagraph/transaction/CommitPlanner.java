@@ -212,6 +212,7 @@ final class CommitPlanner {
 
     private void planVertex(VertexChange change, @Nullable VertexRecord stored) {
         reads.addCondition(new ReadCondition.VertexExistence(change.id));
+        change.storedLabel = stored == null ? null : stored.label();
         if (change.dropsStored && stored != null) {
             mutations.add(new Mutation.DropVertex(change.id));
             reads.addCondition(new ReadCondition.AllProperties(change.id, List.of()));

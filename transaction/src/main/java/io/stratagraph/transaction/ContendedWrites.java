@@ -63,6 +63,9 @@ final class ContendedWrites {
     interface Request {
         long getDeadlineNanos();
 
+        /** A batch has the requests of one user, whom the change feed names. */
+        String getUserName();
+
         /** Returns false if the request needs a transaction of its own. */
         boolean isCombinable();
 
@@ -266,7 +269,11 @@ final class ContendedWrites {
             List<Entry> batch = new ArrayList<>();
             for (Iterator<Entry> queued = entries.iterator(); queued.hasNext() && batch.size() < MAX_BATCH_SIZE; ) {
                 Entry entry = queued.next();
-                if (Objects.equals(entry.group, group)) {
+                if (Objects.equals(entry.group, group)
+                        && (batch.isEmpty()
+                                || entry.request
+                                        .getUserName()
+                                        .equals(batch.getFirst().request.getUserName()))) {
                     if (!batch.isEmpty() && !(canShareBatch(batch.getFirst()) && canShareBatch(entry))) {
                         break;
                     }
@@ -319,6 +326,9 @@ final class ContendedWrites {
                     .orElseThrow();
             manager.begin(Mode.WRITE, startNanos + remainingNanos).whenComplete((transaction, error) -> {
                 if (error == null) {
+                    transaction
+                            .getContext()
+                            .setUserName(entries.getFirst().request.getUserName());
                     // After a failure, each request reads for itself and gets its own error.
                     transaction
                             .getWriteState()

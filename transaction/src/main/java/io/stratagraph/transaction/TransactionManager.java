@@ -14,6 +14,7 @@ import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.ReadPolicy;
 import io.stratagraph.protocol.transaction.AbortReason;
 import io.stratagraph.protocol.transaction.CommitCoordinator;
+import io.stratagraph.protocol.transaction.CommitOrigin;
 import io.stratagraph.protocol.transaction.CommitRequest;
 import io.stratagraph.protocol.transaction.CommitResult;
 import io.stratagraph.runtime.EventLoop;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +59,7 @@ public final class TransactionManager {
     private static final int MAX_EXPIRED_SEARCH_RETRY_COUNT = 4;
 
     private final EventLoop loop;
+    private final LongSupplier wallClock;
     private final MemoryPool memoryPool;
     private final ClusterView view;
     private final ReadBatcher batcher;
@@ -79,6 +82,7 @@ public final class TransactionManager {
         this.indexClient = new IndexClient(runtime, view);
         this.forwardsIntents = forwardsIntents;
         this.loop = runtime.getLoop();
+        this.wallClock = runtime::getEpochMillis;
         this.memoryPool = runtime.getMemoryPool();
         this.view = view;
         this.batcher = new ReadBatcher(runtime, view, readPolicy);
@@ -240,7 +244,8 @@ public final class TransactionManager {
                 transaction.getWriteState().reads().collectConditions(),
                 collectSearches(transaction),
                 transaction.getContext().getDeadlineNanos(),
-                forwardsIntents);
+                forwardsIntents,
+                createOrigin(transaction));
         return coordinator.commit(request).thenAccept(result -> {
             switch (result) {
                 case CommitResult.Committed committed -> {
@@ -256,6 +261,15 @@ public final class TransactionManager {
                 case CommitResult.Unknown unknown -> throw StratagraphException.unknownOutcome(unknown.message());
             }
         });
+    }
+
+    private @Nullable CommitOrigin createOrigin(GraphTransaction transaction) {
+        return transaction.getSchema().feed() == null
+                ? null
+                : new CommitOrigin(
+                        transaction.getContext().getUserName(),
+                        wallClock.getAsLong(),
+                        transaction.getWriteState().writes().collectStoredLabels());
     }
 
     private static StratagraphException convertAbort(GraphTransaction transaction, CommitResult.Aborted abort) {
@@ -344,6 +358,11 @@ public final class TransactionManager {
         @Override
         public long getDeadlineNanos() {
             return context.getDeadlineNanos();
+        }
+
+        @Override
+        public String getUserName() {
+            return context.getUserName();
         }
 
         /** A transaction does not read its own idempotency claims, so two copies of a request must not share one. */

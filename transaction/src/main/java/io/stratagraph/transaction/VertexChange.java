@@ -21,6 +21,10 @@ final class VertexChange {
 
     boolean isIdGenerated;
 
+    /** The label of the vertex in the snapshot, once the commit has read it. */
+    @Nullable
+    String storedLabel;
+
     /** All properties of a created vertex; otherwise the overwritten keys, with an empty list for a removed one. */
     final Map<String, List<PropertyValue>> properties = new LinkedHashMap<>();
 

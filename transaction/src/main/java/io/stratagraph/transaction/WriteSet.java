@@ -299,4 +299,15 @@ final class WriteSet {
             }
         }
     }
+
+    /** Returns the labels of the stored vertices that the planned commit changes or drops. */
+    Map<ElementId, String> collectStoredLabels() {
+        Map<ElementId, String> labels = new HashMap<>();
+        for (VertexChange change : getVertexChanges()) {
+            if (change.storedLabel != null) {
+                labels.put(change.id, change.storedLabel);
+            }
+        }
+        return labels;
+    }
 }

@@ -159,7 +159,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
             } else if (planFormat != null) {
                 reportPlan(login, planFormat);
             } else {
-                runAdminOperation(login.role(), path.substring(ADMIN_PREFIX.length()));
+                runAdminOperation(login, path.substring(ADMIN_PREFIX.length()));
             }
         }
 
@@ -185,7 +185,8 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
             });
         }
 
-        private void runAdminOperation(Role role, String name) {
+        private void runAdminOperation(Login login, String name) {
+            Role role = login.role();
             AdminOperation operation = connection.getLane().adminOperations().get(name);
             String version = request.headers().get(AdminProtocol.VERSION_HEADER, AdminProtocol.VERSIONS.toString());
             String clusterId = request.headers().get(AdminProtocol.CLUSTER_ID_HEADER);
@@ -219,7 +220,11 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
                 connection
                         .getLane()
                         .dispatcher()
-                        .runOperation(connection::setOperation, operation, ByteBufUtil.getBytes(request.content()))
+                        .runOperation(
+                                connection::setOperation,
+                                login.userName(),
+                                operation,
+                                ByteBufUtil.getBytes(request.content()))
                         .whenComplete((result, failure) -> {
                             if (failure != null) {
                                 sendFailure(ClientError.of(failure));

@@ -201,9 +201,13 @@ public final class RequestDispatcher {
 
     /** Runs an operator command in a context of its own. {@code contextListener} gets that context, and null at the end. */
     public CompletableFuture<byte[]> runOperation(
-            Consumer<@Nullable RequestContext> contextListener, AdminOperation operation, byte[] body) {
+            Consumer<@Nullable RequestContext> contextListener,
+            String userName,
+            AdminOperation operation,
+            byte[] body) {
         RequestContext context = new RequestContext(
                 memory, WorkClass.BACKGROUND, loop.getNanos() + AdminOperation.TRANSACTION_TIMEOUT.toNanos());
+        context.setUserName(userName);
         contextListener.accept(context);
         return Futures.callSafely(() -> {
                     context.reserveMemory(MemoryCharges.computeRequestCharge(memory, body.length));
@@ -365,6 +369,7 @@ public final class RequestDispatcher {
             }
             ActiveRequest request = new ActiveRequest(memory, startNanos, options.timeoutMillis());
             request.getContext().recordWork(compiler.getMessage().byteCount() / MESSAGE_BYTES_PER_WORK_UNIT);
+            request.getContext().setUserName(login.userName());
             request.getContext().setSheddable(!query.isMutating());
             return new QueryRequest(query, compilation, options, loop, request, responder);
         } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {

@@ -96,6 +96,7 @@ final class ClaimRepairPlanner {
             case Ownership.OfVertex(ClaimKey key, ElementId id) -> {
                 IndexDefinition index = audited.findIndex(key).orElseThrow();
                 VertexRecord vertex = Objects.requireNonNull(vertices.get(id));
+                plan.labels().put(id, vertex.label());
                 remainingValues
                         .computeIfAbsent(
                                 new VertexProperty(id, index.property()),

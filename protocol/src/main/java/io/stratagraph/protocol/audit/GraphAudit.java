@@ -5,6 +5,7 @@ import io.stratagraph.protocol.audit.GraphAuditMethods.Read;
 import io.stratagraph.protocol.audit.GraphAuditMethods.Records;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.transaction.CommitCoordinator;
+import io.stratagraph.protocol.transaction.CommitOrigin;
 import io.stratagraph.protocol.transaction.CommitRequest;
 import io.stratagraph.protocol.transaction.CommitResult;
 import io.stratagraph.runtime.Futures;
@@ -204,7 +205,12 @@ public final class GraphAudit {
                 snapshot.getMap().schema().version(),
                 commitsRepairs ? plan.mutations() : List.of(),
                 List.copyOf(plan.conditions()),
-                runtime.getLoop().getNanos() + COMMIT_TIMEOUT_NANOS);
+                List.of(),
+                runtime.getLoop().getNanos() + COMMIT_TIMEOUT_NANOS,
+                false,
+                snapshot.getMap().schema().feed() == null
+                        ? null
+                        : new CommitOrigin("", runtime.getEpochMillis(), plan.labels()));
         return new CommitCoordinator(runtime, view).commit(request).thenAccept(result -> {
             switch (result) {
                 case CommitResult.Committed _ -> plan.differences().forEach(this::recordDifference);

@@ -6,14 +6,24 @@ import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
-/** The differences that a snapshot confirms, and the transaction that removes them. */
-record RepairPlan(List<Difference> differences, List<Mutation> mutations, Set<ReadCondition> conditions) {
+/**
+ * The differences that a snapshot confirms, and the transaction that removes them.
+ *
+ * @param labels those of the vertices whose properties it writes
+ */
+record RepairPlan(
+        List<Difference> differences,
+        List<Mutation> mutations,
+        Set<ReadCondition> conditions,
+        Map<ElementId, String> labels) {
     RepairPlan() {
-        this(new ArrayList<>(), new ArrayList<>(), new LinkedHashSet<>());
+        this(new ArrayList<>(), new ArrayList<>(), new LinkedHashSet<>(), new HashMap<>());
     }
 
     /** Makes the transaction depend on both halves and both vertices of {@code edge}. */

@@ -4,6 +4,7 @@ import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.query.SearchCondition;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to commit.
@@ -13,6 +14,7 @@ import java.util.List;
  * @param searches make every partition a participant
  * @param deadlineNanos the event loop time by which the attempt has a result
  * @param returnsIntents whether participants report their intent records, which costs one response from each
+ * @param origin null unless the schema of {@code schemaVersion} has a change feed
  */
 public record CommitRequest(
         long startTimestamp,
@@ -21,7 +23,19 @@ public record CommitRequest(
         List<ReadCondition> conditions,
         List<SearchCondition> searches,
         long deadlineNanos,
-        boolean returnsIntents) {
+        boolean returnsIntents,
+        @Nullable CommitOrigin origin) {
+    public CommitRequest(
+            long startTimestamp,
+            long schemaVersion,
+            List<Mutation> mutations,
+            List<ReadCondition> conditions,
+            List<SearchCondition> searches,
+            long deadlineNanos,
+            boolean returnsIntents) {
+        this(startTimestamp, schemaVersion, mutations, conditions, searches, deadlineNanos, returnsIntents, null);
+    }
+
     public CommitRequest(
             long startTimestamp,
             long schemaVersion,

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param recoveryDelayMillis how long a participant waits for the decision before it starts recovery. It must be equal for all of them; see {@link #getMaxSearchCommitTimestamp}
  * @param participants the ids of all participating partitions, ascending
+ * @param encodedMutations the list of mutations. Under a schema with a change feed, a {@link CommitOrigin} follows it
  * @param encodedConditions the list of read conditions. From {@code FeatureVersion.SEARCH_VALIDATION} on, a list of search conditions may follow it
  */
 public record PrepareRecord(

@@ -9,6 +9,7 @@ import io.stratagraph.model.graph.ReadCondition;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the participants' shares of one commit, and stops as soon as they exceed a limit. */
 final class ShareEncoder {
@@ -26,6 +27,7 @@ final class ShareEncoder {
 
     private final long maxBytes;
     private final byte[] encodedSearches;
+    private final @Nullable CommitOrigin origin;
     private long byteCount;
 
     /** A share exists three times while it is sent, so all of them may take a third of {@code memoryBytes}. */
@@ -34,6 +36,7 @@ final class ShareEncoder {
                         && request.conditions().size() <= MAX_ELEMENT_CONDITION_COUNT
                 ? Long.MAX_VALUE
                 : Math.clamp(memoryBytes / 3, MIN_LIMIT_BYTES, MAX_LIMIT_BYTES);
+        this.origin = request.origin();
         this.encodedSearches =
                 request.searches().isEmpty() ? new byte[0] : PrepareRecord.SEARCHES_CODEC.toBytes(request.searches());
     }
@@ -41,7 +44,10 @@ final class ShareEncoder {
     /** Throws {@code INVALID_REQUEST} if the share of {@code partition}, or all shares so far, are too large. */
     EncodedShare encodeShare(int partition, List<Mutation> mutations, List<ReadCondition> conditions) {
         EncodedShare share = new EncodedShare(
-                encodeList(mutations, MUTATION_CODEC, new byte[0]),
+                encodeList(
+                        mutations,
+                        MUTATION_CODEC,
+                        origin == null || mutations.isEmpty() ? new byte[0] : origin.encodeForShare(mutations)),
                 encodeList(conditions, CONDITION_CODEC, encodedSearches));
         String violation = PrepareRecord.findSizeViolation(
                 (long) share.mutations.length + share.conditions.length, mutations.size());

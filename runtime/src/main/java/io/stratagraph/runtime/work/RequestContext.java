@@ -19,6 +19,7 @@ public final class RequestContext implements AutoCloseable {
     private final MemoryPool pool;
     private final MemoryAccount memory;
     private WorkClass workClass;
+    private String userName = "";
     private long workUnits;
     private boolean isSheddable = true;
     private boolean isPaced;
@@ -37,6 +38,15 @@ public final class RequestContext implements AutoCloseable {
 
     public long getDeadlineNanos() {
         return deadlineNanos;
+    }
+
+    /** Returns the user on whose behalf the request runs, or the empty string. */
+    public String getUserName() {
+        return userName;
+    }
+
+    public void setUserName(String userName) {
+        this.userName = userName;
     }
 
     /** Returns the class of the request's next task or call. */
@@ -91,9 +101,11 @@ public final class RequestContext implements AutoCloseable {
         return memory;
     }
 
-    /** Returns a context with the same deadline and class, and with memory and cancellation of its own. */
+    /** Returns a context with the same deadline, class and user, and with memory and cancellation of its own. */
     public RequestContext createSibling() {
-        return new RequestContext(pool, workClass, deadlineNanos);
+        RequestContext sibling = new RequestContext(pool, workClass, deadlineNanos);
+        sibling.userName = userName;
+        return sibling;
     }
 
     /** Returns the most that the request can reserve on an otherwise idle node. */

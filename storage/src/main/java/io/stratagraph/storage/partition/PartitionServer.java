@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.stratagraph.protocol.audit.GraphAuditMethods;
 import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
 import io.stratagraph.protocol.cluster.RecoveryMethods;
+import io.stratagraph.protocol.feed.FeedMethods;
 import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.index.PullRequest;
 import io.stratagraph.protocol.index.PullResponse;
@@ -22,6 +23,7 @@ import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.Rpc;
 import io.stratagraph.runtime.RpcPeer;
+import io.stratagraph.storage.partition.leader.FeedService;
 import io.stratagraph.storage.partition.leader.PartitionLeader;
 import io.stratagraph.storage.partition.leader.ReplicaLimits;
 import io.stratagraph.storage.partition.lock.AdvisoryLocks;
@@ -32,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Dispatches the requests of front servers, index nodes and other storage nodes to this node's replicas. */
 final class PartitionServer {
@@ -74,6 +77,18 @@ final class PartitionServer {
                 GraphAuditMethods.DISCARD_REPLICA,
                 (_, request) -> completedFuture(host.discardReplica(request.partition(), request.sourceNodes())));
         rpc.register(IndexMethods.PULL, (_, request) -> pull(request));
+        rpc.register(
+                FeedMethods.PULL,
+                (peer, request) -> callFeed(
+                        request.read(),
+                        feed -> feed.pull(request, peer.getContext()),
+                        FeedMethods.PullResponse::ofRedirect));
+        rpc.register(
+                FeedMethods.GET_BOUNDS,
+                (peer, request) -> callFeed(
+                        request.read(),
+                        feed -> feed.getBounds(request, peer.getContext()),
+                        FeedMethods.BoundsResponse::ofRedirect));
         new PostingScanServer(host, scans).registerHandlers(rpc);
     }
 
@@ -102,6 +117,16 @@ final class PartitionServer {
         return leader == null
                 ? completedFuture(new TransactionStatus.NotLeader(host.getLeaderHint(partition)))
                 : call.apply(leader);
+    }
+
+    private <R> CompletableFuture<R> callFeed(
+            FeedMethods.Read read,
+            Function<FeedService, CompletableFuture<R>> call,
+            Function<@Nullable String, R> redirectFactory) {
+        PartitionLeader leader = host.findServingLeader(read.partition(), read.epoch());
+        return leader == null
+                ? completedFuture(redirectFactory.apply(host.getLeaderHint(read.partition())))
+                : call.apply(leader.feed);
     }
 
     private void resolve(ResolveRequest request) {

@@ -1,6 +1,7 @@
 package io.stratagraph.verification.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.model.schema.IndexKeys;
@@ -18,8 +19,9 @@ import java.util.stream.Stream;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.structure.T;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Searches every file of an idle cluster of real processes for the values that a client has deleted. */
 @Tag("cluster")
@@ -37,15 +39,18 @@ class ErasureTest {
     @TempDir
     private Path directory;
 
-    @Test
-    void deletedValuesLeaveEveryFile() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "change_feed: {retention: 3s}"})
+    void deletedValuesLeaveEveryFile(String feed) throws Exception {
         ClusterLayout small = ClusterLayout.createSmall(1, 3, 2, 3, TestCluster.findFreeBasePort());
         List<String> arguments = Stream.concat(small.nodeArguments().stream(), Stream.of("--erasure-period=3"))
                 .toList();
         try (TestCluster cluster = TestCluster.start(
                 directory, new ClusterLayout(1, small.shape(), small.basePort(), small.memoryBytes(), arguments))) {
             cluster.applySchema(
-                    "indexes: [{property: email, type: string, unique: true}, {property: name, type: text}]");
+                    "indexes: [{property: email, type: string, unique: true}, {property: name, type: text}]\n" + feed);
+            assertThatThrownBy(() -> cluster.applySchema("change_feed: {retention: 4s}"))
+                    .hasMessageContaining("erasurePeriod=3s");
             GraphTraversalSource g = cluster.connect(0);
             g.addV()
                     .property(T.id, ID)

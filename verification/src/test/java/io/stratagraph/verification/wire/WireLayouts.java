@@ -8,6 +8,7 @@ import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.query.NumberSummary;
 import io.stratagraph.model.query.TermFilter;
+import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.protocol.transaction.PrepareRecord;
 import io.stratagraph.storage.partition.state.PreparedTransaction;
@@ -17,6 +18,7 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -46,6 +48,12 @@ final class WireLayouts {
             new ReadResult.KeyResults(new byte[] {1, 2, 3, 4}, 1, 2),
             new ReadResult.Matches(new byte[] {1, 2, 3, 4}, 1, 9));
 
+    /**
+     * Records whose codec omits a last, nullable component that a release has added. Each has a definition without it, which is the
+     * released layout, and one with it.
+     */
+    private static final List<Class<?>> EXTENDED_TYPES = List.of(Schema.class);
+
     private final Map<String, Class<?>> typesByName = new HashMap<>();
     private final Map<String, String> definitionsByName = new TreeMap<>();
 
@@ -68,6 +76,10 @@ final class WireLayouts {
         Class<?> knownType = typesByName.putIfAbsent(name, type);
         if (knownType != null) {
             assertThat(knownType).as("The only message type with name=%s", name).isEqualTo(type);
+        } else if (EXTENDED_TYPES.contains(type)) {
+            int componentCount = type.getRecordComponents().length;
+            definitionsByName.put(name, describeExtendedRecord(name, type, componentCount - 1));
+            definitionsByName.put(name + " extended", describeExtendedRecord(name, type, componentCount));
         } else if (type.getName().startsWith("io.stratagraph.")) {
             boolean hasCodec = FieldUtils.getDeclaredField(type, "CODEC", true) != null;
             definitionsByName.put(
@@ -86,6 +98,17 @@ final class WireLayouts {
         return type.isSealed()
                 ? "sealed %s(%s)".formatted(name, joinItems(type.getPermittedSubclasses(), this::addClass))
                 : "class " + name;
+    }
+
+    private <T> String describeExtendedRecord(String name, Class<T> type, int componentCount) {
+        AtomicInteger counter = new AtomicInteger(1);
+        return "record %s(%s) samples %s"
+                .formatted(
+                        name,
+                        joinItems(Arrays.copyOf(type.getRecordComponents(), componentCount), this::describeComponent),
+                        HexFormat.of()
+                                .formatHex(Codecs.forType(type)
+                                        .toBytes(type.cast(createRecord(type, counter, componentCount)))));
     }
 
     private String describeComponent(RecordComponent component) {
@@ -150,14 +173,22 @@ final class WireLayouts {
     }
 
     private static Object createRecord(Class<?> type, AtomicInteger counter) {
+        return createRecord(type, counter, type.getRecordComponents().length);
+    }
+
+    /** The components from {@code componentCount} on are null. */
+    private static Object createRecord(Class<?> type, AtomicInteger counter, int componentCount) {
         RecordComponent[] components = type.getRecordComponents();
         try {
             Constructor<?> constructor = type.getDeclaredConstructor(
                     Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
             constructor.setAccessible(true);
-            return constructor.newInstance(Stream.of(components)
-                    .map(component -> createSample(component.getGenericType(), counter))
-                    .toArray());
+            return constructor.newInstance(Arrays.copyOf(
+                    Stream.of(components)
+                            .limit(componentCount)
+                            .map(component -> createSample(component.getGenericType(), counter))
+                            .toArray(),
+                    components.length));
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("Cannot create a sample of type=" + type.getName(), e);
         }

@@ -1,29 +1,36 @@
 package io.stratagraph.front.admin.schema;
 
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.schema.DurationText;
+import io.stratagraph.model.schema.FeedConfig;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.admin.ApplyOptions;
 import io.stratagraph.protocol.admin.SchemaChange;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.feed.FeedMerger;
 import io.stratagraph.transaction.TransactionManager;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** Applies an operator's schema file after checking its new indexes against the stored graph. */
+/** Applies an operator's schema file after checking its new indexes against the stored graph, and its change feed against the erasure period. */
 final class SchemaApplier {
     private static final long CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+    private final ClusterView view;
     private final SchemaStore schemas;
     private final TransactionManager transactions;
 
-    SchemaApplier(SchemaStore schemas, TransactionManager transactions) {
+    SchemaApplier(ClusterView view, SchemaStore schemas, TransactionManager transactions) {
+        this.view = view;
         this.schemas = schemas;
         this.transactions = transactions;
     }
 
     CompletableFuture<SchemaChange> applySchema(SchemaSpec spec, ApplyOptions options, Runnable cancellationCheck) {
         return transactions
-                .runRead(transactions.getLoop().getNanos() + CHECK_TIMEOUT_NANOS, transaction -> {
+                .runRead(computeDeadlineNanos(), transaction -> {
                     List<IndexDefinition> newIndexes = spec.applyTo(transaction.getSchema()).indexes().stream()
                             .filter(index ->
                                     index.id() >= transaction.getSchema().nextIndexId()
@@ -31,6 +38,36 @@ final class SchemaApplier {
                             .toList();
                     return IndexLabelCheck.checkLabels(transaction.getReader(), newIndexes);
                 })
-                .thenCompose(_ -> schemas.apply(spec, options, cancellationCheck));
+                .thenCompose(_ -> checkRetention(spec))
+                .thenCompose(_ -> schemas.apply(spec, options, cancellationCheck))
+                .thenCompose(change -> waitForFeed().thenApply(_ -> change));
+    }
+
+    private CompletableFuture<Void> checkRetention(SchemaSpec spec) {
+        FeedConfig feed = spec.feed();
+        if (feed == null || !view.getMap().featureVersion().hasChangeFeed()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return new FeedMerger(view)
+                .fetchMaxRetentionSeconds(computeDeadlineNanos())
+                .thenAccept(maxSeconds -> {
+                    if (feed.retentionSeconds() > maxSeconds) {
+                        throw StratagraphException.invalidRequest(
+                                "The change feed's retention=%s would keep deleted values beyond erasurePeriod=%s. Shorten it, or raise `node run --erasure-period` on every storage node"
+                                        .formatted(feed.formatRetention(), DurationText.formatSeconds(maxSeconds)));
+                    }
+                });
+    }
+
+    /** Completes once every partition logs its commits, so that the cursor of each later snapshot is valid. */
+    private CompletableFuture<?> waitForFeed() {
+        return schemas.read()
+                .thenCompose(schema -> schema.feed() == null
+                        ? CompletableFuture.completedFuture(null)
+                        : new FeedMerger(view).findCurrentCursor(computeDeadlineNanos()));
+    }
+
+    private long computeDeadlineNanos() {
+        return transactions.getLoop().getNanos() + CHECK_TIMEOUT_NANOS;
     }
 }

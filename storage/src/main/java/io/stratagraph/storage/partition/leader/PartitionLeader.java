@@ -24,8 +24,10 @@ public final class PartitionLeader {
     public final PrepareService prepares;
     public final ResolveService resolutions;
     public final PullService pulls;
+    public final FeedService feed;
     public final RecoveryService recovery;
 
+    private final FeedRetention feedRetention;
     private final TimestampSamples attemptSamples = new TimestampSamples();
     private long proposedWatermark;
     private long lastTimestampFetchNanos;
@@ -37,6 +39,8 @@ public final class PartitionLeader {
         prepares = new PrepareService(term);
         resolutions = new ResolveService(term);
         pulls = new PullService(term);
+        feed = new FeedService(term, reads);
+        feedRetention = new FeedRetention(term);
         recovery = new RecoveryService(term);
         proposedWatermark = state.getLowWatermark();
         lastTimestampFetchNanos = term.getNanos();
@@ -78,7 +82,9 @@ public final class PartitionLeader {
                 case Command.ExtendLease lease -> term.clock.onLeaseApplied(lease.timestamp());
                 case Command.RaiseWatermark watermark -> continueClaimExpiry(watermark);
                 case Command.AdvanceRecovery _ -> followMap();
-                case Command.SetSchema _,
+                case Command.SetSchema _ -> feedRetention.markAndTrim();
+                case Command.MarkFeed _,
+                        Command.TrimFeed _,
                         Command.NarrowSlots _,
                         Command.TrimIntents _,
                         Command.RaiseFeatureVersion _ -> {}
@@ -112,7 +118,7 @@ public final class PartitionLeader {
         resolutions.recoverAbandonedTransactions();
     }
 
-    /** Advances the watermark and trims the intent log. Proposes nothing once an idle partition has caught up. */
+    /** Advances the watermark and trims the logs. Proposes nothing once an idle partition has caught up. */
     public void runMaintenance() {
         long expiredAttempt = attemptSamples.addAndGetDelayed(
                 Math.max(term.state.getHighestAttemptTimestamp(), findClaimExpiryTimestamp()),
@@ -127,6 +133,7 @@ public final class PartitionLeader {
             }
         }
         pulls.trimConsumedRecords();
+        feedRetention.markAndTrim();
         term.quota.replicaLimits.refreshLimits();
         recovery.requestRecoveryIfRestarted();
     }

@@ -24,7 +24,9 @@ public sealed interface Command
                 Command.TrimIntents,
                 Command.RaiseFeatureVersion,
                 Command.AdvanceRecovery,
-                Command.NarrowSlots {
+                Command.NarrowSlots,
+                Command.MarkFeed,
+                Command.TrimFeed {
     int FORMAT_VERSION = 1;
 
     /** Creates a prepare record, or commits a transaction with a single participant, unless it has a record. */
@@ -67,6 +69,12 @@ public sealed interface Command
 
     /** Makes {@code slots} the range of the partition, if it is narrower than the current one. */
     record NarrowSlots(SlotRange slots) implements Command {}
+
+    /** Records the end of the feed log at the leader's wall time. */
+    record MarkFeed(long epochMillis) implements Command {}
+
+    /** Discards the feed log through its last mark at or before {@code position}. */
+    record TrimFeed(long position) implements Command {}
 
     /** The encoding of log entries. */
     final class Entries {

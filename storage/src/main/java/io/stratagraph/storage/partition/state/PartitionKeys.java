@@ -26,7 +26,9 @@ public record PartitionKeys(int partition) {
         OUTCOMES,
         /** One key per segment of the intent log. */
         INTENTS,
-        GRAPH
+        GRAPH,
+        /** The header and the marks of the feed log, and one key per segment. Empty until the log is first turned on. */
+        FEED
     }
 
     public static byte[] getMetadataPrefix() {

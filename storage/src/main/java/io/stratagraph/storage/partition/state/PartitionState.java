@@ -25,7 +25,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The applied state of one partition: the graph, prepare records, outcomes, the intent log and the schema.
+ * The applied state of one partition: the graph, prepare records, outcomes, the intent log, the feed log and the schema.
  *
  * <p>Log order alone decides between a prepare, a fence, the watermark and a schema change, so each is checked when its
  * command is applied and not when it is proposed. A transaction gets at most one record here, and a prepare record
@@ -37,6 +37,7 @@ public final class PartitionState implements AutoCloseable {
     private final PreparedTable prepared;
     private final OutcomeTable outcomes;
     private final IntentLog intentLog;
+    private final FeedLog feedLog;
     private final EpochState epochState;
     private final Consumer<IntentRecord> intentSink;
     private final ApplyBudget.Share applyShare;
@@ -89,6 +90,7 @@ public final class PartitionState implements AutoCloseable {
                 header.trimmedIntentPosition(),
                 header.intentLogEnd());
         intentSink = intentLog::append;
+        feedLog = FeedLog.load(keys, context.store());
         applyShare = context.applyBudget().openShare();
         graph = context.engine().open(keys.getPrefix(Section.GRAPH));
         graph.setSchema(schema);
@@ -110,19 +112,38 @@ public final class PartitionState implements AutoCloseable {
             }
             case Command.SetSchema change -> {
                 if (change.schema().version() > schema.version()) {
+                    boolean switchesFeed =
+                            (schema.feed() == null) != (change.schema().feed() == null);
                     schema = change.schema();
                     graph.setSchema(schema);
+                    if (switchesFeed) {
+                        restartFeed();
+                    }
                 }
             }
             case Command.AdvanceRecovery advance -> applyRecoveryStep(advance.step());
             case Command.NarrowSlots(SlotRange slots) ->
                 storedSlots = slots.isNarrowerThan(storedSlots) ? slots : storedSlots;
             case Command.TrimIntents trim -> intentLog.trim(trim.position());
+            case Command.MarkFeed mark -> feedLog.addMark(mark.epochMillis());
+            case Command.TrimFeed trim -> feedLog.trimToMark(trim.position());
             case Command.RaiseFeatureVersion raise -> {
                 if (!featureVersion.includes(raise.version())) {
                     featureVersion = raise.version();
                 }
             }
+        }
+    }
+
+    /**
+     * Discards the feed log, and starts a new one if the schema has a feed. A transaction that commits above the starts of all of its
+     * participants was prepared after one of them, and so under a schema with a feed.
+     */
+    private void restartFeed() {
+        if (schema.feed() != null) {
+            feedLog.turnOn(Math.max(highestCommitTimestamp, prepared.getHighestVote()));
+        } else if (feedLog.isOn()) {
+            feedLog.turnOff();
         }
     }
 
@@ -170,6 +191,7 @@ public final class PartitionState implements AutoCloseable {
 
     /** Stops serving, because the election may have lost committed entries. */
     public void applyUnanimousElection(UnanimousElection election) {
+        endFeedEpoch();
         epochState.applyRestart(election.epoch(), intentLog.getEnd(), schema.nextIndexId());
     }
 
@@ -177,10 +199,22 @@ public final class PartitionState implements AutoCloseable {
         if (!epochState.acceptsStep(step)) {
             return;
         }
+        if (step.status() == RecoveryMethods.Status.SUSPENDED) {
+            endFeedEpoch();
+        } else if (epochState.getStatus() == RecoveryMethods.Status.REPAIRING) {
+            // The logs of all partitions may hold parts of lost transactions.
+            restartFeed();
+        }
         epochState.applyStep(step, intentLog.getEnd(), schema.nextIndexId(), highestCommitTimestamp);
         if (step.status() == RecoveryMethods.Status.REPAIRING) {
             // The record of an earlier attempt may be lost, so its coordinator must not be told that it aborted.
             lowWatermark = Math.max(lowWatermark, step.timestamp());
+        }
+    }
+
+    private void endFeedEpoch() {
+        if (epochState.isOpen()) {
+            feedLog.endEpoch(epochState.getEpoch(), leaseTimestamp);
         }
     }
 
@@ -238,6 +272,11 @@ public final class PartitionState implements AutoCloseable {
             partialCommit.applyRemainder(version, intentSink);
             endPartialCommit();
         }
+        if (feedLog.isOn() && record.getMutationCount() > 0) {
+            // A later prepare has no lower vote than this one.
+            long floor = Math.min(transaction.getMinCommitTimestamp(), prepared.getLowestVote()) - 1;
+            feedLog.appendCommit(version, floor, record);
+        }
         outcomes.addCommit(record.key(), commitTimestamp, record.participants());
         epochState.recordCommit(transaction.getId(), record.participants());
         highestCommitTimestamp = Math.max(highestCommitTimestamp, commitTimestamp);
@@ -271,10 +310,10 @@ public final class PartitionState implements AutoCloseable {
     }
 
     /** Everything that changed up to {@code appliedIndex}, which goes to the state store as one atomic batch. */
-    record Changes(long appliedIndex, WriteBatch tables, Consumer<WriteBatch> intents, DirtyState graph) {
+    record Changes(long appliedIndex, WriteBatch tables, Consumer<WriteBatch> logs, DirtyState graph) {
         /** Completes the batch. May run on another thread, once. */
         WriteBatch toBatch() {
-            intents.accept(tables);
+            logs.accept(tables);
             graph.writeTo(tables);
             return tables;
         }
@@ -298,18 +337,23 @@ public final class PartitionState implements AutoCloseable {
                 .writeTo(keys, batch);
         prepared.writeChanges(batch);
         outcomes.writeChanges(batch);
-        return new Changes(appliedIndex, batch, intentLog.captureChanges(), graph.captureDirtyState());
+        return new Changes(
+                appliedIndex,
+                batch,
+                intentLog.captureChanges().andThen(feedLog.captureChanges()),
+                graph.captureDirtyState());
     }
 
     void markWritten(Changes changes) {
         graph.markWritten(changes.graph());
         intentLog.markWritten();
+        feedLog.markWritten();
         applyShare.setDirtyBytes(getDirtyBytes());
     }
 
     /** Returns the memory that the next write-backs free. */
     long getDirtyBytes() {
-        return graph.getDirtyBytes() + intentLog.getUnwrittenBytes();
+        return graph.getDirtyBytes() + intentLog.getUnwrittenBytes() + feedLog.getUnwrittenBytes();
     }
 
     public int getPartition() {
@@ -346,6 +390,10 @@ public final class PartitionState implements AutoCloseable {
 
     public IntentLog getIntentLog() {
         return intentLog;
+    }
+
+    public FeedLog getFeedLog() {
+        return feedLog;
     }
 
     public OutcomeTable getOutcomes() {

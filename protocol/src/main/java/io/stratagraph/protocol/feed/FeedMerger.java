@@ -1,0 +1,176 @@
+package io.stratagraph.protocol.feed;
+
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.Version;
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
+import io.stratagraph.protocol.feed.FeedMethods.BoundsRequest;
+import io.stratagraph.protocol.feed.FeedMethods.BoundsResponse;
+import io.stratagraph.protocol.feed.FeedMethods.PullRequest;
+import io.stratagraph.protocol.feed.FeedMethods.PullResponse;
+import io.stratagraph.protocol.feed.FeedMethods.Read;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.RpcMethod;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the change feed as whole transactions in {@link Version} order. A page is one pull from every partition, cut at their
+ * lowest resolved version. The cursor is the only state, so any node can read the next page.
+ */
+public final class FeedMerger {
+    private static final long PULL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** The shares of one transaction. */
+    public record Transaction(Version version, List<FeedRecord> records) {}
+
+    /**
+     * The transactions after one cursor and through the next.
+     *
+     * @param current follows every transaction that was acknowledged before the page was requested
+     */
+    public record Page(List<Transaction> transactions, FeedCursor cursor, FeedCursor current) {
+        public FeedCursor getCursorAfter(Transaction transaction) {
+            return new FeedCursor(cursor.epoch(), transaction.version);
+        }
+    }
+
+    private record Round<R>(FeedCursor current, List<R> responses) {}
+
+    private final ClusterView view;
+
+    public FeedMerger(ClusterView view) {
+        this.view = view;
+    }
+
+    /** Returns a cursor after every acknowledged transaction, and before all that start later. */
+    public CompletableFuture<FeedCursor> findCurrentCursor(long deadlineNanos) {
+        return fetchBounds(0, true, deadlineNanos)
+                .thenApply(round -> new FeedCursor(
+                        round.current.epoch(),
+                        Version.max(round.current.version(), findHighest(round.responses, BoundsResponse::start))));
+    }
+
+    /** Returns the lowest cursor that has not expired. */
+    public CompletableFuture<FeedCursor> findEarliestCursor(long deadlineNanos) {
+        return fetchBounds(0, true, deadlineNanos)
+                .thenApply(round ->
+                        new FeedCursor(round.current.epoch(), findHighest(round.responses, BoundsResponse::start)));
+    }
+
+    /** Returns a cursor up to a few minutes before the wall time {@code epochMillis}, by the clocks of the storage nodes. */
+    public CompletableFuture<FeedCursor> findCursorBefore(long epochMillis, long deadlineNanos) {
+        return fetchBounds(epochMillis, true, deadlineNanos)
+                .thenApply(round -> new FeedCursor(round.current.epoch(), findHighest(round.responses, bounds -> {
+                    if (bounds.beforeTime() == null) {
+                        throw StratagraphException.invalidRequest(
+                                "The change feed does not reach back to time=%s. The cursor `earliest` names the oldest change that it has"
+                                        .formatted(Instant.ofEpochMilli(epochMillis)));
+                    }
+                    return bounds.beforeTime();
+                })));
+    }
+
+    /** Returns the longest retention that keeps the erasure period of every partition's leader. The feed may be off. */
+    public CompletableFuture<Long> fetchMaxRetentionSeconds(long deadlineNanos) {
+        return fetchBounds(0, false, deadlineNanos)
+                .thenApply(round -> round.responses.stream()
+                        .mapToLong(BoundsResponse::maxRetentionSeconds)
+                        .min()
+                        .orElseThrow());
+    }
+
+    /**
+     * Returns the page after {@code cursor}, which may be empty although later ones are not. The pulls hold about {@code
+     * maxByteCount} together, or one larger transaction. Fails as {@code INVALID_REQUEST} rather than omit a transaction.
+     */
+    public CompletableFuture<Page> readPage(FeedCursor cursor, int maxByteCount, long deadlineNanos) {
+        int pullBytes = maxByteCount / Math.max(1, view.getMap().slots().getServingCount());
+        return callAllLeaders(
+                        FeedMethods.PULL,
+                        read -> new PullRequest(read, cursor, pullBytes),
+                        PullResponse::redirect,
+                        true,
+                        deadlineNanos)
+                .thenApply(round -> mergeResponses(cursor, round));
+    }
+
+    private static Page mergeResponses(FeedCursor cursor, Round<PullResponse> round) {
+        Version resolved = round.responses.stream()
+                .map(PullResponse::resolved)
+                .min(Comparator.naturalOrder())
+                .orElseThrow();
+        List<FeedRecord> records = round.responses.stream()
+                .flatMap(response -> response.records().stream())
+                .filter(record -> record.version().compareTo(resolved) <= 0)
+                .sorted(Comparator.comparing(FeedRecord::version))
+                .toList();
+        List<Transaction> transactions = new ArrayList<>();
+        for (FeedRecord record : records) {
+            if (transactions.isEmpty() || !transactions.getLast().version.equals(record.version())) {
+                transactions.add(new Transaction(record.version(), new ArrayList<>(2)));
+            }
+            transactions.getLast().records.add(record);
+        }
+        return new Page(
+                transactions,
+                new FeedCursor(round.current.epoch(), Version.max(cursor.version(), resolved)),
+                round.current);
+    }
+
+    private static Version findHighest(List<BoundsResponse> responses, Function<BoundsResponse, Version> field) {
+        return responses.stream().map(field).reduce(Version.ZERO, Version::max);
+    }
+
+    private CompletableFuture<Round<BoundsResponse>> fetchBounds(
+            long epochMillis, boolean requiresFeed, long deadlineNanos) {
+        return callAllLeaders(
+                FeedMethods.GET_BOUNDS,
+                read -> new BoundsRequest(read, epochMillis),
+                BoundsResponse::redirect,
+                requiresFeed,
+                deadlineNanos);
+    }
+
+    private <Q, R> CompletableFuture<Round<R>> callAllLeaders(
+            RpcMethod<Q, R> method,
+            Function<Read, Q> requestFactory,
+            Function<R, @Nullable Redirect> redirectOf,
+            boolean requiresFeed,
+            long deadlineNanos) {
+        return view.getSnapshotTimestamp().thenCompose(timestamp -> {
+            ClusterMap map = view.getMap();
+            if (!map.isPlaced()) {
+                throw StratagraphException.retryable("The cluster has no partitions yet");
+            }
+            if (requiresFeed && map.schema().feed() == null) {
+                throw StratagraphException.invalidRequest(
+                        "The change feed is off; add `change_feed: {retention: 24h}` to the schema");
+            }
+            long epoch = view.getEpoch(timestamp);
+            return Futures.collectAll(map.listServingPartitions().stream()
+                            .map(partition -> view.getRouter()
+                                    .callLeader(
+                                            partition.id(),
+                                            method,
+                                            requestFactory.apply(new Read(
+                                                    partition.id(),
+                                                    epoch,
+                                                    map.schema().version(),
+                                                    timestamp)),
+                                            deadlineNanos,
+                                            PULL_TIMEOUT_NANOS,
+                                            redirectOf))
+                            .toList())
+                    .thenApply(
+                            responses -> new Round<>(new FeedCursor(epoch, Version.getLastAt(timestamp)), responses));
+        });
+    }
+}

@@ -1,0 +1,75 @@
+package io.stratagraph.protocol.feed;
+
+import io.stratagraph.model.Version;
+import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
+import io.stratagraph.runtime.RpcMethod;
+import io.stratagraph.runtime.work.WorkClass;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The calls with which a partition's leader serves its feed log, from feature version 4. They keep no state for a reader. */
+public final class FeedMethods {
+    /** Fails as {@code INVALID_REQUEST} if the log is off, or may lack a record after the cursor. */
+    public static final RpcMethod<PullRequest, PullResponse> PULL = RpcMethod.of(
+                    100, "feed.pull", PullRequest.class, PullResponse.class)
+            .withWorkClass(WorkClass.BACKGROUND)
+            .withPartition(request -> request.read().partition());
+
+    /** Responds once the partition has logged the schema of the request, whether its log is on or off. */
+    public static final RpcMethod<BoundsRequest, BoundsResponse> GET_BOUNDS = RpcMethod.of(
+                    101, "feed.getBounds", BoundsRequest.class, BoundsResponse.class)
+            .withWorkClass(WorkClass.BACKGROUND)
+            .withPartition(request -> request.read().partition());
+
+    private FeedMethods() {}
+
+    /**
+     * Makes a call a read at the issued {@code timestamp}: the leader needs its lease, and later prepares commit above it.
+     *
+     * @param schemaVersion the leader waits until it has applied this version
+     */
+    public record Read(int partition, long epoch, long schemaVersion, long timestamp) {}
+
+    /**
+     * Asks for the records that follow {@code cursor}.
+     *
+     * @param maxByteCount limits the records. Only one whose version directly follows the cursor's may exceed it, so a reader gets a
+     *     large transaction alone, with its second pull
+     */
+    public record PullRequest(Read read, FeedCursor cursor, int maxByteCount) {}
+
+    /**
+     * The response to a {@link PullRequest}, unless it has a {@code redirect}.
+     *
+     * @param records in version order, all that the partition will ever have after the cursor and through {@code resolved}
+     * @param resolved at most the read's timestamp. It is below the cursor while a transaction that old is pending
+     */
+    public record PullResponse(
+            List<FeedRecord> records,
+            Version resolved,
+            @Nullable Redirect redirect) {
+        public static PullResponse ofRedirect(@Nullable String leaderHint) {
+            return new PullResponse(List.of(), Version.ZERO, new Redirect(leaderHint));
+        }
+    }
+
+    /** Asks for the {@link BoundsResponse} at the wall time {@code epochMillis}. */
+    public record BoundsRequest(Read read, long epochMillis) {}
+
+    /**
+     * The response to a {@link BoundsRequest}, unless it has a {@code redirect}.
+     *
+     * @param start the lowest cursor that a pull accepts
+     * @param beforeTime at least {@code start}, and applied before the requested time. Null if the log lacks commits after that time
+     * @param maxRetentionSeconds the leader's erasure period
+     */
+    public record BoundsResponse(
+            Version start,
+            @Nullable Version beforeTime,
+            long maxRetentionSeconds,
+            @Nullable Redirect redirect) {
+        public static BoundsResponse ofRedirect(@Nullable String leaderHint) {
+            return new BoundsResponse(Version.ZERO, null, 0, new Redirect(leaderHint));
+        }
+    }
+}

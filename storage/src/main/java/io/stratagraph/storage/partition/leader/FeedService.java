@@ -1,0 +1,110 @@
+package io.stratagraph.storage.partition.leader;
+
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.Version;
+import io.stratagraph.protocol.cluster.RecoveryMethods;
+import io.stratagraph.protocol.feed.FeedCursor;
+import io.stratagraph.protocol.feed.FeedMethods.BoundsRequest;
+import io.stratagraph.protocol.feed.FeedMethods.BoundsResponse;
+import io.stratagraph.protocol.feed.FeedMethods.PullRequest;
+import io.stratagraph.protocol.feed.FeedMethods.PullResponse;
+import io.stratagraph.protocol.feed.FeedMethods.Read;
+import io.stratagraph.runtime.work.RequestContext;
+import io.stratagraph.storage.partition.read.ReadService;
+import io.stratagraph.storage.partition.state.FeedLog;
+import io.stratagraph.storage.partition.state.FeedLog.Mark;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Serves a leader's feed log. A pull is a read at an issued timestamp, so every later prepare commits above it, in this term and
+ * in later ones. The log then has every commit below both that timestamp and the pending writes.
+ */
+public final class FeedService {
+    /** Bounds the time for which the response to one pull occupies the loop. */
+    private static final int MAX_PULL_BYTES = 1 << 20;
+
+    /** Allows for the difference between the clocks of front servers and storage nodes. */
+    private static final long CLOCK_TOLERANCE_MILLIS = TimeUnit.SECONDS.toMillis(5);
+
+    private static final long POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private final LeaderTerm term;
+    private final ReadService reads;
+    private final FeedScanner scanner;
+
+    FeedService(LeaderTerm term, ReadService reads) {
+        this.term = term;
+        this.reads = reads;
+        this.scanner = new FeedScanner(term);
+    }
+
+    public CompletableFuture<PullResponse> pull(PullRequest request, RequestContext context) {
+        Read read = request.read();
+        return admitRead(read, context).thenCompose(isAdmitted -> {
+            if (!isAdmitted) {
+                return CompletableFuture.completedFuture(PullResponse.ofRedirect(term.getLeaderHint()));
+            }
+            checkEpoch(request.cursor(), read);
+            long resolvedTimestamp = Math.min(read.timestamp(), term.locks.getOldestWriteTimestamp() - 1);
+            return scanner.readRecords(
+                    request.cursor().version(),
+                    Version.getLastAt(resolvedTimestamp),
+                    Math.min(request.maxByteCount(), MAX_PULL_BYTES),
+                    context);
+        });
+    }
+
+    public CompletableFuture<BoundsResponse> getBounds(BoundsRequest request, RequestContext context) {
+        return admitRead(request.read(), context).thenApply(isAdmitted -> {
+            List<Mark> marks = term.state.getFeedLog().getMarks();
+            if (!isAdmitted) {
+                return BoundsResponse.ofRedirect(term.getLeaderHint());
+            }
+            long maxRetentionSeconds = term.context.options().erasurePeriod().toSeconds();
+            if (marks.isEmpty()) {
+                return new BoundsResponse(Version.ZERO, Version.ZERO, maxRetentionSeconds, null);
+            }
+            Mark first = marks.getFirst();
+            boolean reachesTime = first.epochMillis() <= request.epochMillis()
+                    || first.highest().commitTimestamp() == 0;
+            Version beforeTime = marks.stream()
+                    .takeWhile(mark -> mark.epochMillis() + CLOCK_TOLERANCE_MILLIS <= request.epochMillis())
+                    .map(Mark::highest)
+                    .reduce(first.highest(), Version::max);
+            return new BoundsResponse(first.highest(), reachesTime ? beforeTime : null, maxRetentionSeconds, null);
+        });
+    }
+
+    /** Completes with whether this leader serves {@code read} at that moment. */
+    private CompletableFuture<Boolean> admitRead(Read read, RequestContext context) {
+        List<Mark> marks = term.state.getFeedLog().getMarks();
+        boolean isStarting = term.state.getSchema().version() < read.schemaVersion()
+                || (!marks.isEmpty() && marks.getFirst().epochMillis() == Mark.NO_TIME);
+        if (isStarting && !term.isEnded() && servesEpoch(read)) {
+            context.throwIfCancelled();
+            term.clock.fetchTimestamp();
+            return term.context.loop().delay(POLL_DELAY_NANOS).thenCompose(_ -> admitRead(read, context));
+        }
+        return reads.waitUntilStable(read.timestamp(), () -> null)
+                .thenApply(refusal -> refusal == null && servesEpoch(read));
+    }
+
+    private boolean servesEpoch(Read read) {
+        return term.state.getEpochState().getEpoch() == read.epoch()
+                && term.state.getEpochState().getStatus() == RecoveryMethods.Status.SERVING;
+    }
+
+    private void checkEpoch(FeedCursor cursor, Read read) {
+        FeedLog log = term.state.getFeedLog();
+        long timestamp = cursor.version().commitTimestamp();
+        if (log.isOn()
+                && (timestamp > read.timestamp()
+                        || (cursor.epoch() != read.epoch() && !log.continuesEpoch(cursor.epoch(), timestamp)))) {
+            throw StratagraphException.invalidRequest(
+                    "cursor=%s is invalid: it is from another cluster, or this one has lost writes since. Export the graph, and continue from the cursor of the export"
+                            .formatted(cursor));
+        }
+    }
+}
