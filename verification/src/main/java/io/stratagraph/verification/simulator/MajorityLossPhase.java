@@ -100,7 +100,7 @@ final class MajorityLossPhase {
     private static CompletableFuture<Baseline> readBaseline(FrontProcess front, long lostEpoch) {
         return front.transactions().runRead(front.getDeadlineNanos(Clients.REQUEST_TIMEOUT), transaction -> {
             long epoch = front.view().getEpoch(transaction.getTimestamp());
-            return Baseline.readGraph(transaction.getReader(), epoch).thenApply(baseline -> {
+            return Baseline.readGraph(transaction, epoch).thenApply(baseline -> {
                 if (epoch <= lostEpoch) {
                     throw new Violation(
                             "P6: every partition served epoch=%d after a majority was lost".formatted(epoch));

@@ -13,6 +13,7 @@ import io.stratagraph.verification.simulator.fault.PartialFailure;
 import io.stratagraph.verification.simulator.fault.PermanentOutage;
 import io.stratagraph.verification.simulator.history.Baseline;
 import io.stratagraph.verification.simulator.history.CommitObserver;
+import io.stratagraph.verification.simulator.history.FeedChecker;
 import io.stratagraph.verification.simulator.history.History;
 import io.stratagraph.verification.simulator.history.HistoryChecker;
 import io.stratagraph.verification.simulator.history.RecordedTransaction;
@@ -26,6 +27,7 @@ import io.stratagraph.verification.simulator.workload.WorkloadMix;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -41,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>The faults end. Every node must become ready, every request must end, and the index must become exact.
  *   <li>Requests are sent one at a time, and none may be refused as retryable.
  *   <li>The history, which ends with a read of the whole graph, must be strictly serializable.
+ *   <li>If the seed has a change feed, folding it must give the graph of that history after every transaction.
  * </ol>
  */
 public final class SeedRun {
@@ -72,6 +75,7 @@ public final class SeedRun {
     private final WorkloadMix workload;
     private final SchemaOperator schemaOperator;
     private final IndexChecker indexChecker;
+    private final FeedScenario feed;
 
     private final boolean losesMajority;
     private final boolean isUpgraded;
@@ -98,6 +102,7 @@ public final class SeedRun {
         workload = new WorkloadMix(new Accounts(random, random.nextInt(3, 16)));
         schemaOperator = new SchemaOperator(cluster);
         indexChecker = new IndexChecker(cluster);
+        feed = new FeedScenario(cluster, schemaOperator, losesMajority);
     }
 
     /** Sends each message to {@code trace}, and returns the consumer of further lines. */
@@ -119,6 +124,9 @@ public final class SeedRun {
         log.accept("phase: start of " + cluster.getLayout() + " with " + cluster.getInitialSlots());
         RollingUpgrade upgrade = isUpgraded ? new RollingUpgrade(cluster) : null;
         cluster.waitUntilReady(RECOVERY_TIMEOUT);
+        if (upgrade == null) {
+            feed.startReader();
+        }
         schemaOperator.installSchema();
         waitForSchema();
         inspectReplicas();
@@ -141,6 +149,7 @@ public final class SeedRun {
         if (upgrade != null) {
             cluster.waitUntilReady(RECOVERY_TIMEOUT);
             upgrade.finishUpgrade();
+            feed.startReaderOnExistingGraph();
         }
         indexChecker.waitUntilExact();
         cluster.waitUntilReady(RECOVERY_TIMEOUT);
@@ -187,6 +196,7 @@ public final class SeedRun {
         for (int count = random.nextBoolean() ? 0 : random.nextInt(4); count > 0; count--) {
             simulation.schedule(random.nextLong(period.toNanos()), schemaOperator::changeSchema);
         }
+        feed.scheduleRestart(period);
         simulation.runFor(period);
         faults.stop();
         if (faults.getFaultCount() < MIN_FAULT_COUNT) {
@@ -248,7 +258,9 @@ public final class SeedRun {
         GraphChecker.requireNoDifference(cluster);
         executeOperation(workload.dropEverything());
         executeOperation(workload.readEverything());
-        new HistoryChecker(history, baseline, commits, runQuery(RecordedTransaction::readReceipts)).check();
+        Set<Integer> receipts = runQuery(RecordedTransaction::readReceipts);
+        new HistoryChecker(history, baseline, commits, receipts).check();
+        feed.finishSpans().forEach(new FeedChecker(history, baseline, commits, receipts)::checkSpan);
     }
 
     private <T> T runQuery(Function<RecordedTransaction, CompletableFuture<T>> query) {

@@ -8,6 +8,7 @@ import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.protocol.cluster.Recovery;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.transaction.GraphReader;
+import io.stratagraph.transaction.GraphTransaction;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -15,11 +16,12 @@ import java.util.concurrent.CompletableFuture;
  * The graph from which a history is checked. Attempts with a snapshot from before {@code epoch} are not checked, because
  * a lost majority may have lost any part of them.
  */
-public record Baseline(long epoch, List<VertexRecord> vertices, List<EdgeRecord> edges) {
-    public static final Baseline EMPTY = new Baseline(Recovery.FIRST_EPOCH, List.of(), List.of());
+public record Baseline(long epoch, long timestamp, List<VertexRecord> vertices, List<EdgeRecord> edges) {
+    public static final Baseline EMPTY = new Baseline(Recovery.FIRST_EPOCH, 0, List.of(), List.of());
 
     /** Reads the vertices and their outgoing halves from a snapshot of {@code epoch}. */
-    public static CompletableFuture<Baseline> readGraph(GraphReader reader, long epoch) {
+    public static CompletableFuture<Baseline> readGraph(GraphTransaction transaction, long epoch) {
+        GraphReader reader = transaction.getReader();
         AdjacencyQuery query =
                 AdjacencyQuery.of(Direction.OUT, List.of(), AdjacencyQuery.NO_LIMIT, AdjacencyQuery.Output.EDGES);
         return reader.findVertices(VertexQuery.WHOLE, Integer.MAX_VALUE)
@@ -34,6 +36,7 @@ public record Baseline(long epoch, List<VertexRecord> vertices, List<EdgeRecord>
                                 .toList()))
                         .thenApply(edges -> new Baseline(
                                 epoch,
+                                transaction.getTimestamp(),
                                 vertices,
                                 edges.stream().flatMap(List::stream).toList())));
     }

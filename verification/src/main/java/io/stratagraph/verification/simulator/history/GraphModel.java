@@ -61,6 +61,11 @@ public final class GraphModel {
     }
 
     @Nullable
+    EdgeRecord findEdge(EdgeKey key) {
+        return edges.get(key);
+    }
+
+    @Nullable
     ErrorCode getRejection() {
         return rejection;
     }

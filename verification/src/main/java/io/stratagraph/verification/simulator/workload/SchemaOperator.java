@@ -2,6 +2,7 @@ package io.stratagraph.verification.simulator.workload;
 
 import io.stratagraph.front.admin.schema.IndexActivator;
 import io.stratagraph.front.admin.schema.SchemaStore;
+import io.stratagraph.model.schema.FeedConfig;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.SchemaSpec;
@@ -12,12 +13,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Adds and drops indexes and the edge order under load, as {@code schema apply} does. */
 public final class SchemaOperator {
     private final OperatorClient client;
     private final RandomGenerator random;
     private CompletableFuture<?> lastChange = CompletableFuture.completedFuture(null);
+    private @Nullable FeedConfig feed;
 
     public SchemaOperator(SimulatedCluster cluster) {
         this.client = new OperatorClient(cluster);
@@ -44,15 +47,21 @@ public final class SchemaOperator {
         applySchema(new SchemaSpec(indexes, random.nextBoolean() ? Accounts.SCHEMA.edgeOrders() : List.of()));
     }
 
+    /** Gives the later changes {@code newFeed}. */
+    public void setFeed(@Nullable FeedConfig newFeed) {
+        feed = newFeed;
+    }
+
     public boolean isIdle() {
         return lastChange.isDone();
     }
 
     /** Applies {@code spec} after the earlier changes, and completes when its indexes are ready. */
     public CompletableFuture<?> applySchema(SchemaSpec spec) {
+        SchemaSpec specWithFeed = spec.withFeed(feed);
         lastChange = lastChange
                 .thenCompose(ignored -> client.callWithRetries(
-                        front -> new SchemaStore(front.view()).apply(spec, ApplyOptions.ALLOW_DROP)))
+                        front -> new SchemaStore(front.view()).apply(specWithFeed, ApplyOptions.ALLOW_DROP)))
                 .thenCompose(change -> buildIndexes(new byte[0]));
         return lastChange;
     }
