@@ -46,17 +46,6 @@ final class DotNetValues {
         }
     }
 
-    /** Over GraphSON, the driver sends {@code within(hashSet)} like {@code within([list])}, and the members without their types. */
-    static void checkMembers(P<?> predicate) {
-        if (predicate.getBiPredicate() instanceof Contains
-                && predicate.getValue() instanceof List<?> operands
-                && operands.size() == 1
-                && operands.getFirst() instanceof Collection) {
-            throw StratagraphException.invalidRequest(
-                    "over GraphSON, the .NET driver sends a HashSet or a LINQ query in Within() or Without() as one member; pass its ToList(), or use Eq() or Neq() to compare with one collection");
-        }
-    }
-
     /** Converts {@code value} itself, and none of its parts, for GraphBinary. */
     static @Nullable Object toReadableValue(@Nullable Object value) {
         return switch (value) {

@@ -41,7 +41,8 @@ public final class DriverArgumentCheck {
     private final boolean keepsOptionOrder;
 
     private final boolean overflowsDecimals;
-    private final boolean wrapsSetOperands;
+    private final boolean wrapsSetOperandAsList;
+    private final boolean wrapsSetOperand;
     private final boolean dropsDays;
     private final boolean hasUnsignedByte;
 
@@ -51,7 +52,8 @@ public final class DriverArgumentCheck {
         boolean isJavaScript = driver.language() == DriverProfile.Language.JAVASCRIPT;
         boolean isDotNet = driver.language() == DriverProfile.Language.DOTNET;
         this.overflowsDecimals = isDotNet && isBinary;
-        this.wrapsSetOperands = isDotNet && !isBinary;
+        this.wrapsSetOperandAsList = isDotNet && !isBinary;
+        this.wrapsSetOperand = isJavaScript && !isBinary;
         this.dropsDays = driver.language() == DriverProfile.Language.PYTHON && isBinary;
         // Release 3.8 made the byte of .NET signed.
         this.hasUnsignedByte =
@@ -129,11 +131,8 @@ public final class DriverArgumentCheck {
             case ConnectiveP<?> connective -> checkValue(connective.getPredicates());
             case NotP<?> negation -> checkValue(negation.negate());
             case P<?> predicate -> {
-                if (wrapsSetOperands) {
-                    DotNetValues.checkMembers(predicate);
-                }
-                if (predicate.getBiPredicate() instanceof Contains && predicate.getValue() instanceof List<?> members) {
-                    members.forEach(this::checkValue);
+                if (predicate.getBiPredicate() instanceof Contains && predicate.getValue() instanceof Collection<?> members) {
+                    checkMembers(members);
                 } else {
                     checkValue(predicate.getValue());
                 }
@@ -159,6 +158,20 @@ public final class DriverArgumentCheck {
             case Map<?, ?> map -> checkMap(map, isInMap);
             case null, default -> {}
         }
+    }
+
+    /** Over GraphSON, {@code within(set)} arrives like {@code within([list])} from .NET, and like {@code within([set])} from JavaScript 3.8. */
+    private void checkMembers(Collection<?> members) {
+        Object onlyMember = members.size() == 1 ? members.iterator().next() : null;
+        if (wrapsSetOperandAsList && onlyMember instanceof Collection) {
+            throw StratagraphException.invalidRequest(
+                    "over GraphSON, the .NET driver sends a HashSet or a LINQ query in Within() or Without() as one member; pass its ToList(), or use Eq() or Neq() to compare with one collection");
+        }
+        if (wrapsSetOperand && onlyMember instanceof Set) {
+            throw StratagraphException.invalidRequest(
+                    "over GraphSON, the JavaScript driver sends a Set in within() or without() as one member; pass an array, or use eq() or neq() to compare with one set");
+        }
+        members.forEach(this::checkValue);
     }
 
     private void checkStep(Bytecode.Instruction step) {

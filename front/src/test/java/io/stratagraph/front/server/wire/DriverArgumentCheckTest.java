@@ -287,4 +287,12 @@ class DriverArgumentCheckTest {
                 .asAdmin()
                 .getBytecode();
     }
+
+    @Test
+    void refusesASetOfJavaScriptThatArrivesAsOneMember() {
+        assertThatThrownBy(() -> checkTraversal(g.V().has("name", P.without(List.of(Set.of("kept")))).drop()))
+                .hasMessageContaining("sends a Set in within() or without() as one member");
+        checkTraversal(g.V().has("tags", P.within(List.of(List.of("a")))));
+        checkTraversal(g.V().has("tags", P.within(List.of(Set.of("a"), Set.of("b")))));
+    }
 }
