@@ -36,5 +36,4 @@ of `JavaScriptSetCheckTest` were refused before, and thirteen new ones that hide
 An independent model that tested the stock drivers still updated every vertex with a list of lost matches behind `coalesce()`, `union()`, `choose()`, `optional()`, `fold()`
 or `tail(local)`, since only the key of an empty map itself counted. The key of a list with one now counts too. Those spellings are rows of the same test.
 
-**Open.** After a step that can recover an earlier value, such as `aggregate()` or `path()`, every earlier selection still counts. The refusal applies nothing, while a lost
-match overwrites every vertex. `acceptsAnEmptyMapThatIsAggregatedBeforeAComputedMatch` is expected to fail.
+**Replaced.** A [marker that is tested at run time](../../decisions/lost-javascript-maps-are-tracked-at-run-time.md) has replaced the three classes and their test.

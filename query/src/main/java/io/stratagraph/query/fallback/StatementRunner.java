@@ -3,10 +3,12 @@ package io.stratagraph.query.fallback;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.value.EquivalenceMap;
 import io.stratagraph.query.fallback.process.StorageStrategy;
+import io.stratagraph.query.fallback.semantics.SuspectMapStrategy;
 import io.stratagraph.query.fallback.structure.TransactionGraph;
 import io.stratagraph.query.language.QueryLimits;
 import io.stratagraph.query.language.Statement;
 import io.stratagraph.query.language.StatementEvaluator;
+import io.stratagraph.query.language.SuspectMap;
 import io.stratagraph.query.language.TraversalBuilder;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -94,7 +96,9 @@ final class StatementRunner implements StatementEvaluator {
     }
 
     private Traversal.Admin<?, ?> buildTraversal(Statement statement) {
-        Traversal.Admin<?, ?> traversal = TraversalBuilder.buildTraversal(source, statement);
+        Traversal.Admin<?, ?> traversal = TraversalBuilder.buildTraversal(
+                SuspectMap.occursIn(statement.bytecode()) ? source.withStrategies(new SuspectMapStrategy()) : source,
+                statement);
         currentTraversal = traversal;
         long previousCubedCount = cubedBranchCount;
         TraversalHelper.applyTraversalRecursively(this::chargeSteps, traversal);

@@ -178,6 +178,7 @@ final class BytecodeNormalizer {
         for (Bytecode.Instruction step : bytecode.getStepInstructions()) {
             countStep();
             normalizeArguments(step.getArguments(), depth);
+            SuspectMap.resolveArguments(step);
             switch (STEP_KINDS.get(step.getOperator())) {
                 case REDUCING -> Reducer.replaceLastArgument(step.getArguments());
                 case OPTION -> optionCount++;
@@ -194,6 +195,7 @@ final class BytecodeNormalizer {
                     } else {
                         for (Object argument : step.getArguments()) {
                             StepArguments.checkComparedOperand(step.getOperator(), argument);
+                            SuspectMap.checkAbsent(argument);
                             StepArguments.checkNotFullTextHint(
                                     step.getOperator().equals("has") ? argument : null);
                         }
@@ -296,6 +298,7 @@ final class BytecodeNormalizer {
         Object operand = predicate.getValue();
         Object normalized = normalizeValue(operand, depth + 1);
         StepArguments.checkComparedOperand(name, normalized);
+        SuspectMap.checkAbsent(normalized);
         return CanonicalPredicate.convert(
                 Objects.equals(normalized, operand) ? predicate : Predicates.create(name, Arrays.asList(normalized)));
     }

@@ -23,6 +23,12 @@ final class OwnedCollections {
 
     private static final class OwnedMap extends LinkedHashMap<Object, Object> implements Owned {}
 
+    private static final class OwnedSuspectMap extends SuspectMap implements Owned {
+        OwnedSuspectMap(Map<?, ?> entries) {
+            super(entries);
+        }
+    }
+
     private OwnedCollections() {}
 
     /** Returns {@code value}, or a shallow copy if it is a collection or a map that a property could hold. */
@@ -31,6 +37,7 @@ final class OwnedCollections {
             case Owned _, BulkSet<?> _ -> value;
             case Set<?> _ -> Operator.addAll.apply(new OwnedSet(), value);
             case List<?> _ -> Operator.addAll.apply(new OwnedList(), value);
+            case SuspectMap map when SuspectMap.isSuspect(map) -> new OwnedSuspectMap(map);
             case Map<?, ?> _ -> Operator.addAll.apply(new OwnedMap(), value);
             case null, default -> value;
         };

@@ -80,17 +80,6 @@ public final class Query {
         return statements.getLast().bytecode();
     }
 
-    /** Returns every traversal of {@code script}, unchecked, with a placeholder for each that is the argument of another. */
-    public static List<Bytecode> parseTraversals(String script, Map<String, ?> bindings) {
-        List<Bytecode> traversals = new ArrayList<>(1);
-        new ScriptParser(script, bindings, argument -> {
-                    traversals.add(argument.bytecode());
-                    return "";
-                })
-                .parseScript(statement -> traversals.add(statement.bytecode()), _ -> {});
-        return traversals;
-    }
-
     /** Makes the query return its plan in place of running. */
     public Query appendExplain() {
         if (isMutating() && hasArgumentStatements) {
@@ -130,7 +119,7 @@ public final class Query {
         if (script != null && hasArgumentStatements) {
             // The arguments depend on the graph, so the script is parsed again while it runs.
             AtomicInteger remainingCount = new AtomicInteger(statements.size());
-            new ScriptParser(script, bindings, argument -> evaluator.evaluateArgument(normalizeAgain(argument)))
+            new ScriptParser(script, bindings, argument -> evaluateArgument(evaluator, argument))
                     .parseScript(
                             statement -> evaluator.evaluateStatement(
                                     statementRewrite.apply(normalizeAgain(statement)),
@@ -141,6 +130,13 @@ public final class Query {
         for (int index = 0; index < statements.size(); index++) {
             evaluator.evaluateStatement(statements.get(index), index == statements.size() - 1);
         }
+    }
+
+    /** A suspect map would become an ordinary one in the bytecode that takes the result. */
+    private static @Nullable Object evaluateArgument(StatementEvaluator evaluator, Statement argument) {
+        Object result = evaluator.evaluateArgument(normalizeAgain(argument));
+        SuspectMap.checkAbsent(result);
+        return result;
     }
 
     /** Returns the statements. If the query {@link #hasArgumentStatements}, they hold placeholders for those values. */

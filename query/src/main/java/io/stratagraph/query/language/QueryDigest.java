@@ -93,6 +93,7 @@ final class QueryDigest {
             case Map<?, ?> map -> addUnordered('M', map.entrySet());
             case Set<?> set -> addUnordered('U', set);
             case Collection<?> items -> addSequence('L', items);
+            case Object _ when SuspectMap.isSuspect(value) -> addValue(Map.of());
             default -> addText('o', CanonicalValues.canonicalize(value).toString());
         }
     }

@@ -131,7 +131,7 @@ public final class TraversalBuilder {
                 map.forEach((key, value) -> copy.put(buildArgument(key), buildArgument(value)));
                 yield copy;
             }
-            case null, default -> argument;
+            case null, default -> SuspectMap.isSuspect(argument) ? new SuspectMap(Map.of()) : argument;
         };
     }
 

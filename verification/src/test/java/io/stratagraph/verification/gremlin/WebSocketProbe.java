@@ -46,11 +46,18 @@ final class WebSocketProbe implements WebSocket.Listener, AutoCloseable {
 
     /** Encodes a script, bytecode or, if {@code gremlin} is null, the close of the session. */
     static byte[] encodeRequest(String sessionId, Object gremlin) throws IOException {
+        return encodeRequest(sessionId, gremlin, Map.of());
+    }
+
+    private static byte[] encodeRequest(String sessionId, Object gremlin, Map<String, ?> bindings) throws IOException {
         String operation = gremlin == null ? "close" : gremlin instanceof String ? "eval" : "bytecode";
         RequestMessage.Builder request =
                 RequestMessage.build(operation).processor("session").addArg("session", sessionId);
         if (gremlin != null) {
             request.addArg("gremlin", gremlin).addArg("aliases", Map.of("g", "g"));
+        }
+        if (gremlin instanceof String && !bindings.isEmpty()) {
+            request.addArg("bindings", bindings);
         }
         return ByteBufUtil.getBytes(
                 SERIALIZER.serializeRequestAsBinary(request.create(), new UnpooledByteBufAllocator(false)));
@@ -71,7 +78,12 @@ final class WebSocketProbe implements WebSocket.Listener, AutoCloseable {
 
     /** Returns what {@link #describeResponse} does, or "closed". */
     String submit(String sessionId, Object gremlin) throws IOException, InterruptedException {
-        sendRequest(sessionId, gremlin);
+        return submit(sessionId, gremlin, Map.of());
+    }
+
+    String submit(String sessionId, Object gremlin, Map<String, ?> bindings) throws IOException, InterruptedException {
+        socket.sendBinary(ByteBuffer.wrap(encodeRequest(sessionId, gremlin, bindings)), true)
+                .join();
         return awaitOutcome();
     }
 

@@ -18,6 +18,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.strategy.TraversalStrategyProxy;
 import org.apache.tinkerpop.gremlin.process.traversal.strategy.decoration.OptionsStrategy;
 import org.apache.tinkerpop.gremlin.process.traversal.util.ConnectiveP;
+import org.apache.tinkerpop.gremlin.structure.T;
 import org.apache.tinkerpop.gremlin.util.Tokens;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class DriverArgumentCheck {
     private static final List<Set<?>> DRIVER_OBJECT_FIELDS =
             List.of(Set.of("typeName", "elementName"), Set.of("sourceInstructions", "stepInstructions"));
+
+    /** The steps that take a map of properties. */
+    private static final Set<String> PROPERTY_MAP_STEPS = Set.of("mergeV", "mergeE", "option", "property");
 
     private static final Pattern INTEGER = Pattern.compile("-?\\d{1,19}");
 
@@ -65,28 +69,22 @@ public final class DriverArgumentCheck {
         this.sendsSetAsMap = isJavaScript && !(isBinary && driver.readsOffsetDateTime());
     }
 
-    /** Returns {@code request}, or throws {@code INVALID_REQUEST}. */
+    /** Returns {@code request} with a marker for each map that may have lost its entries, or throws {@code INVALID_REQUEST}. */
     public static WireRequest checkRequest(WireRequest request, WireFormat format, DriverProfile driver) {
-        if (driver.language() != DriverProfile.Language.JAVA && driver.language() != DriverProfile.Language.UNKNOWN) {
-            new DriverArgumentCheck(driver, format instanceof GraphBinaryFormat).checkArguments(request.arguments());
+        if (driver.language() == DriverProfile.Language.JAVA || driver.language() == DriverProfile.Language.UNKNOWN) {
+            return request;
         }
-        return request;
+        DriverArgumentCheck check = new DriverArgumentCheck(driver, format instanceof GraphBinaryFormat);
+        check.checkArguments(request.arguments());
+        return check.sendsSetAsMap ? EmptyMapMarker.markRequest(request) : request;
     }
 
     private void checkArguments(Map<?, ?> arguments) {
-        Object gremlin = arguments.get(Tokens.ARGS_GREMLIN);
-        if (gremlin instanceof Bytecode bytecode) {
+        if (arguments.get(Tokens.ARGS_GREMLIN) instanceof Bytecode bytecode) {
             bytecode.getStepInstructions().forEach(this::checkStep);
             bytecode.getSourceInstructions().forEach(this::checkSource);
-            if (sendsSetAsMap) {
-                JavaScriptSetCheck.checkBytecode(bytecode);
-            }
-        } else if (gremlin instanceof String script
-                && arguments.get(Tokens.ARGS_BINDINGS) instanceof Map<?, ?> bindings) {
+        } else if (arguments.get(Tokens.ARGS_BINDINGS) instanceof Map<?, ?> bindings) {
             checkValue(bindings.values());
-            if (sendsSetAsMap) {
-                JavaScriptSetCheck.checkScript(script, bindings);
-            }
         }
     }
 
@@ -131,7 +129,8 @@ public final class DriverArgumentCheck {
             case ConnectiveP<?> connective -> checkValue(connective.getPredicates());
             case NotP<?> negation -> checkValue(negation.negate());
             case P<?> predicate -> {
-                if (predicate.getBiPredicate() instanceof Contains && predicate.getValue() instanceof Collection<?> members) {
+                if (predicate.getBiPredicate() instanceof Contains
+                        && predicate.getValue() instanceof Collection<?> members) {
                     checkMembers(members);
                 } else {
                     checkValue(predicate.getValue());
@@ -176,10 +175,14 @@ public final class DriverArgumentCheck {
 
     private void checkStep(Bytecode.Instruction step) {
         isMutating |= Statement.MUTATING_STEPS.contains(step.getOperator());
-        List<@Nullable Object> values = JavaScriptSetCheck.listValues(step);
-        for (int index = 0; index < values.size(); index++) {
-            Object value = values.get(index);
-            checkValue(value, step.getArguments()[index] instanceof Map && !(value instanceof Map));
+        boolean takesProperties = PROPERTY_MAP_STEPS.contains(step.getOperator());
+        for (Object argument : step.getArguments()) {
+            if (takesProperties && argument instanceof Map<?, ?> properties) {
+                checkValue(properties.values(), true);
+            } else {
+                checkValue(argument);
+            }
+            takesProperties &= !(argument instanceof String || argument instanceof T);
         }
     }
 

@@ -1,10 +1,13 @@
 package io.stratagraph.front.server.wire;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.front.server.wire.WireFormatTest.Format;
 import io.stratagraph.query.language.Predicates;
+import io.stratagraph.query.language.Query;
+import io.stratagraph.query.language.SuspectMap;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
@@ -35,13 +38,8 @@ class DriverArgumentCheckTest {
     private static final String GO = "app Gremlin-Go.3.8.1";
     private static final String DOTNET = "app gremlin-dotnet.3.8.1";
 
-    /** What the JavaScript driver sends for a {@code Set}. */
-    private static final Map<Object, Object> EMPTY_MAP = Map.of();
-
-    /** What it sends for {@code toLong(5)} over GraphBinary, or inside a plain object. */
+    /** What the JavaScript driver sends for {@code toLong(5)} over GraphBinary, or inside a plain object. */
     private static final Map<Object, Object> LONG_MAP = Map.of("value", "5");
-
-    private static final Map<String, Object> ROW = Map.of("tags", EMPTY_MAP);
 
     private final GraphTraversalSource g = AnonymousTraversalSource.traversal().with(EmptyGraph.instance());
 
@@ -150,29 +148,18 @@ class DriverArgumentCheckTest {
     }
 
     @Test
-    void refusesASetOfJavaScriptInABinding() {
-        Map.of(
-                        "g.V().not(hasId(value)).drop()", EMPTY_MAP,
-                        "g.V().has('name', without(value)).mergeV()", EMPTY_MAP,
-                        "g.addV().property('tags', value)", EMPTY_MAP,
-                        "g.mergeV([:]).option(Merge.onMatch, value)", ROW,
-                        "g.inject(value).unfold().as('row').addV().property(T.id, 1).property('tags', select('row').select('tags'))",
-                                List.of(ROW))
-                .forEach((script, value) -> assertThatThrownBy(
-                                () -> checkRequest(JAVASCRIPT, script, Map.of("value", value)), "%s", script)
-                        .hasMessageContaining("sends a Set as an empty map"));
+    void keepsTheFingerprintsOfAWriteWithAnEmptyMapOfJavaScript() {
+        String script = "g.inject(rows).unfold().addV()";
+        Map<String, ?> bindings = Map.of("rows", List.of(Map.of("tags", Map.of())));
+        Map<String, ?> marked = Map.of("rows", List.of(Map.of("tags", SuspectMap.PLACEHOLDER)));
+
+        assertThat(Query.fromScript(script, marked).computeFingerprints())
+                .isEqualTo(Query.fromScript(script, bindings).computeFingerprints());
     }
 
     @Test
-    void refusesASetOrALongOfJavaScriptInAnInputOfBytecode() {
+    void refusesALongOfJavaScriptInAnInputOfBytecode() {
         for (Traversal<?, ?> traversal : List.<Traversal<?, ?>>of(
-                g.inject(EMPTY_MAP).unfold(),
-                g.inject(List.of(ROW))
-                        .unfold()
-                        .as("row")
-                        .addV()
-                        .property("tags", __.select("row").select("tags")),
-                g.withSideEffect("keep", EMPTY_MAP).V().where(P.without("keep")),
                 g.withSideEffect("amount", Map.of("cents", LONG_MAP)).V(),
                 g.inject(List.of(Map.of("ids", List.of(LONG_MAP)))),
                 g.mergeV(Map.of("cents", LONG_MAP)),
@@ -202,32 +189,6 @@ class DriverArgumentCheckTest {
     void acceptsARowOfJavaScriptWithOnlyDigitsUnderTheKeyValue() {
         assertThatCode(() -> checkBinaryRequest(
                         JAVASCRIPT, "g.inject(rows).unfold().mergeV()", Map.of("rows", List.of(LONG_MAP))))
-                .doesNotThrowAnyException();
-    }
-
-    @Test
-    void acceptsAnEmptyMapOfProperties() {
-        assertThatCode(() -> {
-                    checkRequest(JAVASCRIPT, "g.mergeV( value ).option(onMatch, value)", Map.of("value", EMPTY_MAP));
-                    checkRequest(JAVASCRIPT, "g.addV().property(value)", Map.of("value", EMPTY_MAP));
-                    checkRequest(
-                            JAVASCRIPT,
-                            "g.inject(rows).unfold().mergeV([:]).option(onMatch, __.select('tags'))",
-                            Map.of("rows", List.of(ROW)));
-                    checkTraversal(
-                            g.inject(List.of(ROW)).unfold().mergeV(EMPTY_MAP).option(Merge.onMatch, __.select("tags")));
-                    checkRequest(
-                            JAVASCRIPT,
-                            "g.withSack(value).addV().property('a', [:]).constant(value)",
-                            Map.of("value", EMPTY_MAP, "unused", EMPTY_MAP));
-                    checkTraversal(
-                            g.inject(List.of(ROW)).unfold().select("tags").unfold());
-                    checkTraversal(g.withSideEffect("counts", EMPTY_MAP)
-                            .V()
-                            .groupCount("counts")
-                            .cap("counts"));
-                    checkTraversal(g.withSack(EMPTY_MAP).V().constant(EMPTY_MAP));
-                })
                 .doesNotThrowAnyException();
     }
 
@@ -290,7 +251,8 @@ class DriverArgumentCheckTest {
 
     @Test
     void refusesASetOfJavaScriptThatArrivesAsOneMember() {
-        assertThatThrownBy(() -> checkTraversal(g.V().has("name", P.without(List.of(Set.of("kept")))).drop()))
+        assertThatThrownBy(() -> checkTraversal(
+                        g.V().has("name", P.without(List.of(Set.of("kept")))).drop()))
                 .hasMessageContaining("sends a Set in within() or without() as one member");
         checkTraversal(g.V().has("tags", P.within(List.of(List.of("a")))));
         checkTraversal(g.V().has("tags", P.within(List.of(Set.of("a"), Set.of("b")))));

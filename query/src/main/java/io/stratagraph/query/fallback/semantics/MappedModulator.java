@@ -28,6 +28,13 @@ final class MappedModulator extends AbstractLambdaTraversal<Object, Object> {
         modulators.forEach(modulator -> step.replaceLocalChild(modulator, new MappedModulator(modulator, function)));
     }
 
+    /** Returns {@code modulator} with {@code function} applied to its results, before any function that it already has. */
+    static MappedModulator mapFirst(Traversal.Admin<?, ?> modulator, UnaryOperator<Object> function) {
+        return modulator instanceof MappedModulator mapped
+                ? new MappedModulator(mapFirst(mapped.bypassTraversal, function), mapped.function)
+                : new MappedModulator(modulator, function);
+    }
+
     @Override
     public @Nullable Object next() {
         Object result = super.next();

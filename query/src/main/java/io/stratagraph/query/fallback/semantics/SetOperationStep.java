@@ -1,6 +1,7 @@
 package io.stratagraph.query.fallback.semantics;
 
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.query.language.SuspectMap;
 import io.stratagraph.query.plan.value.ListOperation;
 import java.util.Collection;
 import java.util.List;
@@ -40,8 +41,8 @@ final class SetOperationStep<S> extends ScalarMapStep<S, Object> implements Trav
     @Override
     protected Object map(Traverser.Admin<S> traverser) {
         if (operation == ListOperation.MERGE && traverser.get() instanceof Map<?, ?> entries) {
-            return operation.apply(
-                    entries, operandTraversal == null ? literal : TraversalUtil.apply(traverser, operandTraversal));
+            Object operand = operandTraversal == null ? literal : TraversalUtil.apply(traverser, operandTraversal);
+            return SuspectMap.propagateSuspicion(operation.apply(entries, operand), entries, operand);
         }
         Collection<?> input = convertTraverserToCollection(traverser);
         if (operation == ListOperation.MERGE && literal instanceof Map) {

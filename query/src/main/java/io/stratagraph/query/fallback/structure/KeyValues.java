@@ -1,6 +1,7 @@
 package io.stratagraph.query.fallback.structure;
 
 import io.stratagraph.model.value.CanonicalValues;
+import io.stratagraph.query.language.SuspectMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -20,6 +21,7 @@ final class KeyValues {
 
     /** Returns {@code value} for a write: a deep copy if it is a collection or a map, which a step such as {@code aggregate()} may modify later. */
     static Object copyValue(Object value) {
+        SuspectMap.checkAbsent(value);
         return value instanceof Collection || value instanceof Map
                 ? CanonicalValues.mapScalars(value, UnaryOperator.identity())
                 : value;

@@ -9,6 +9,7 @@ import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.value.CanonicalValues;
 import io.stratagraph.query.language.DetachedElements;
+import io.stratagraph.query.language.SuspectMap;
 import io.stratagraph.query.language.TieBreaker;
 import io.stratagraph.query.language.VertexPropertyIds;
 import io.stratagraph.transaction.TransactionLimits;
@@ -294,6 +295,7 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
             }
             return VertexProperty.empty();
         }
+        SuspectMap.checkAbsent(value);
         if (value instanceof BulkSet) {
             return property(cardinality, key, (V) TransactionLimits.convertToStoredForm(key, value), keyValues);
         }

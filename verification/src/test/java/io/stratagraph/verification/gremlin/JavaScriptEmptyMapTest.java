@@ -1,30 +1,58 @@
-package io.stratagraph.front.server.wire;
+package io.stratagraph.verification.gremlin;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stratagraph.cli.cluster.ClusterLayout;
+import io.stratagraph.query.language.Query;
+import io.stratagraph.verification.cluster.TestCluster;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import org.apache.tinkerpop.gremlin.process.traversal.P;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
+import org.apache.tinkerpop.gremlin.process.traversal.strategy.decoration.SubgraphStrategy;
+import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-class JavaScriptSetCheckTest {
+/** Runs each query as a script with bindings and as bytecode, with the user agent of the JavaScript driver. */
+@Tag("cluster")
+@Timeout(120)
+class JavaScriptEmptyMapTest {
+    private static final String REFUSAL = "INVALID_REQUEST: the JavaScript driver sends a Set as an empty map";
+
     /** Each empty map is what the driver sends for a {@code Set}, or for a {@code Map} in a plain object. */
     private static final Map<String, ?> BINDINGS = Map.of(
-            "lost",
-            Map.of(),
+            "lost", Map.of(),
             "rows",
-            List.of(Map.of("lost", Map.of(), "whole", Map.of("name", "a"), "partial", Map.of("tags", Map.of()))),
-            "listRows",
-            List.of(Map.of("matches", List.of(Map.of()))),
-            "matchRows",
-            List.of(Map.of("match", Map.of())),
-            "triples",
-            List.of(List.of(Map.of("name", "a"), Map.of(), Map.of("name", "b"))),
-            "wholeRows",
-            List.of(Map.of("name", "a")));
+                    List.of(Map.of(
+                            "lost", Map.of(), "whole", Map.of("name", "a"), "partial", Map.of("tags", Map.of()))),
+            "listRows", List.of(Map.of("matches", List.of(Map.of()))),
+            "matchRows", List.of(Map.of("match", Map.of())),
+            "triples", List.of(List.of(Map.of("name", "a"), Map.of(), Map.of("name", "b"))),
+            "wholeRows", List.of(Map.of("name", "a")));
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws Exception {
+        cluster = TestCluster.start(directory, ClusterLayout.createSmall(1, 1, 1, 1, TestCluster.findFreeBasePort()));
+        HttpProbe.of(cluster.getEndpoint(0))
+                .query("g.addV().property(id, 1).property('name', 'a').addV().property(id, 2).count()");
+    }
+
+    @AfterAll
+    static void stopCluster() throws Exception {
+        cluster.close();
+    }
 
     @ParameterizedTest
     @ValueSource(
@@ -38,7 +66,7 @@ class JavaScriptSetCheckTest {
                 "g.inject(rows).unfold().limit(5).as('r').mergeE(select('r'))",
                 "g.withSideEffect('batch', rows).inject(1).select('batch').unfold().mergeV()",
                 "g.inject(rows).unfold().sideEffect(mergeV())",
-                "g.inject(rows).unfold().as('r').mergeV(select('whole')).option(onCreate, select('r').select('partial'))",
+                "g.inject(rows).unfold().as('r').mergeV([name: 'absent']).option(onCreate, select('r').select('partial'))",
                 "g.inject(rows).unfold().as('r').addV().as('v').sideEffect(select('r').unfold().as('kv').select('v').property(select('kv').by(keys), select('kv').by(values)))",
                 "g.inject(rows).unfold().as('r').mergeV(select('r').by(select('lost')))",
                 "g.inject(rows).unfold().as('r').map(select('lost')).mergeV()",
@@ -64,8 +92,6 @@ class JavaScriptSetCheckTest {
                 "g.inject(rows).unfold().as('r').sack(assign).by(select('lost')).select('r').mergeV(sack())",
                 "g.inject(rows).unfold().as('r').project('name').as('m').by(select('lost').select('name')).select('r').mergeV(select('m'))",
                 "g.inject(rows).unfold().as('r').project('name').by(where(select('lost').select('name')).constant('a')).mergeV()",
-                "g.inject(triples).unfold().mergeV(limit(local, 2).unfold())",
-                "g.inject(triples).unfold().mergeV(limit(local, -1).unfold())",
                 "g.inject(triples).unfold().mergeV(range(local, 1, 2).unfold())",
                 "g.inject(triples).unfold().mergeV(range(local, 1, -1).unfold())",
                 "g.inject(triples).unfold().mergeV(skip(local, 1).unfold())",
@@ -77,16 +103,34 @@ class JavaScriptSetCheckTest {
                 "g.inject(listRows).unfold().select('matches').unfold().fold().unfold().mergeV()",
                 "g.inject(listRows).unfold().select('matches').tail(local, 5).unfold().mergeV()",
                 "g.inject(triples).unfold().mergeV(order(local).limit(local, 1).unfold())",
-                "g.inject(triples).unfold().mergeV(dedup(local).range(local, 2, 3).unfold())",
                 "g.inject(rows).unfold().mergeE([(label): 'e', (from): Merge.outV, (to): 1]).option(Merge.outV, select('lost'))",
                 "g.inject(rows).unfold().as('r').select('lost').as('p').select('r').mergeE([(label): 'e', (from): Merge.outV, (to): 1]).option(Merge.outV, select('p'))",
                 "g.inject(rows).unfold().select('lost').mergeE([(label): 'e', (from): Merge.outV, (to): 1]).option(Merge.outV, identity())",
                 "g.inject(rows).unfold().mergeE([(label): 'e', (from): Merge.outV, (to): 1]).option(Merge.outV, select('partial'))",
-                "g.addV().property('tags', constant(lost))"
+                "g.addV().property('tags', constant(lost))",
+                "g.inject(rows).unfold().select('lost').aggregate('m').constant(1).mergeE([(label): 'e', (from): Merge.outV, (to): 1]).option(Merge.outV, select('m').unfold())",
+                "g.inject(rows).unfold().select('lost').groupCount('m').mergeE([(label): 'e', (from): 1, (to): Merge.inV]).option(Merge.inV, select('m').select(keys).unfold())",
+                "g.withSideEffect('m', lost).mergeE([(label): 'e', (from): Merge.outV, (to): 1]).option(Merge.outV, select('m'))",
+                "g.inject(rows).unfold().select('lost').merge([(label): 'vertex']).mergeV()",
+                "g.withSack(lost).V(1).property('tags', sack())",
+                "g.inject(rows).unfold().select('lost').aggregate('m').V(1).property('tags', select('m'))",
+                "g.inject(rows).unfold().select('lost').dedup().order().fold().as('m').V(1).property(set, 'tags', select('m'))",
+                "g.inject(rows).unfold().as('r').V(1).addE('e').to(V(2)).property('tags', select('r').select('lost'))",
+                "g.inject(rows).unfold().as('r').V(1).properties('name').property('tags', select('r').select('lost'))",
+                "g.mergeV([(T.id): 1]).option(onMatch, [tags: lost])",
+                "g.mergeV([tags: lost])",
+                "g.addV().property('tags', lost)",
+                "g.inject(lost).unfold()",
+                "g.V().not(hasId(lost)).drop()",
+                "g.V().has('name', without(lost)).drop()",
+                "g.withSideEffect('keep', lost).V().where(without('keep')).drop()",
+                "g.inject(rows).unfold().as('r').V().where(neq('r')).by('name').by(select('lost')).drop()",
+                "g.inject(rows).unfold().select('lost').is(eq([name: 'a']))",
+                "g.inject(rows).unfold().select('lost').any(eq('a'))"
             })
-    void refusesAnEmptyMapThatReachesAMergeOrAProperty(String script) {
-        assertThatThrownBy(() -> JavaScriptSetCheck.checkScript(script, BINDINGS))
-                .hasMessageContaining("as an empty map");
+    void refusesAnEmptyMapThatIsMatchedComparedOrStored(String script) throws Exception {
+        assertThat(submit(script)).startsWith(REFUSAL);
+        assertThat(submit(Query.parseTraversal(script, BINDINGS))).startsWith(REFUSAL);
     }
 
     @ParameterizedTest
@@ -109,7 +153,10 @@ class JavaScriptSetCheckTest {
                 "g.inject(rows).unfold().as('r').select('whole').select('name').as('name').select('r').select('lost').as('p').mergeV(project('name', 'kind').by(select('name')).by(constant('k'))).option(onCreate, select('p'))",
                 "g.inject(rows).unfold().as('r').where(select('lost').count(local).is(0)).mergeV(project('name').by(select('whole').select('name')))",
                 "g.inject(rows).unfold().as('r').choose(select('lost').count(local).is(0), mergeV(project('name').by(select('r').select('whole').select('name'))))",
-                "g.inject(triples).unfold().mergeV(limit(local, 1).unfold()).option(onMatch, range(local, 1, 2).unfold())",
+                "g.inject(triples).unfold().as('t').mergeV(limit(local, 1).unfold()).option(onMatch, select('t').range(local, 1, 2).unfold())",
+                "g.inject(triples).unfold().mergeV(limit(local, 2).unfold())",
+                "g.inject(triples).unfold().mergeV(limit(local, -1).unfold())",
+                "g.inject(triples).unfold().mergeV(dedup(local).range(local, 2, 3).unfold())",
                 "g.inject(triples).unfold().mergeV(range(local, 2, 9).unfold())",
                 "g.inject(triples).unfold().mergeV(skip(local, 2).unfold())",
                 "g.inject(listRows).unfold().as('r').select('matches').unfold().as('p').mergeV(project('name').by(constant('a'))).option(onMatch, select('p'))",
@@ -121,24 +168,68 @@ class JavaScriptSetCheckTest {
                 "g.inject(rows).unfold().as('r').select('lost').as('p').addV().as('v').mergeE([(label): 'e', (from): Merge.outV, (to): 1]).option(Merge.outV, select('v')).option(onCreate, select('p'))",
                 "g.inject(rows).unfold().as('r').select('lost').as('p').coalesce(V(2), addV()).as('v').mergeE([(label): 'e', (from): Merge.outV, (to): 1]).option(Merge.outV, select('v')).option(onCreate, select('p'))",
                 "g.inject(rows).unfold().as('r').select('lost').as('p').map(V(2).fold().coalesce(unfold(), addV())).as('v').mergeE([(label): 'e', (from): Merge.outV, (to): 1]).option(Merge.outV, select('v')).option(onCreate, select('p'))",
-                "g.inject(rows).unfold().constant([name: 'a']).mergeV()"
+                "g.inject(rows).unfold().constant([name: 'a']).mergeV()",
+                "g.inject(rows).unfold().as('r').select('lost').aggregate('all').mergeV(project('name').by(select('r').select('whole').select('name')))",
+                "g.mergeV(lost).option(onMatch, lost)",
+                "g.addV().property(lost)",
+                "g.inject(rows).unfold().mergeV([:]).option(onMatch, constant(lost))",
+                "g.inject(rows).unfold().select('lost').unfold()",
+                "g.inject(rows).unfold().select('lost').is(neq(null))",
+                "g.inject(rows).unfold().as('r').V().where(eq('r')).by('name').by(select('whole').select('name'))",
+                "g.inject(wholeRows).unfold().fold(lost, addAll).mergeV()",
+                "g.withSack(lost).inject(wholeRows).unfold().sack(addAll).mergeV(sack())",
+                "g.withSideEffect('counts', lost).V().groupCount('counts').by(label).cap('counts').as('c').V(1).property('counts', select('c'))"
             })
-    void acceptsRowsWhoseEmptyMapsAreNotUsed(String script) {
-        assertThatCode(() -> JavaScriptSetCheck.checkScript(script, BINDINGS)).doesNotThrowAnyException();
+    void acceptsAnEmptyMapElsewhere(String script) throws Exception {
+        assertThat(submit(script)).isEqualTo(WebSocketProbe.OK);
+        assertThat(submit(Query.parseTraversal(script, BINDINGS))).isEqualTo(WebSocketProbe.OK);
+    }
+
+    @Test
+    void storesAnEmptyMapThatAScriptWritesAsALiteral() throws Exception {
+        assertThat(submit("g.withSack(lost).addV().property('tags', [:]).constant(lost)"))
+                .isEqualTo(WebSocketProbe.OK);
+    }
+
+    @Test
+    void refusesAnEmptyMapInTheCriterionOfAStrategy() throws Exception {
+        SubgraphStrategy strategy = SubgraphStrategy.build()
+                .vertices(__.has("name", P.neq(Map.of())))
+                .create();
+
+        assertThat(submit("g.withStrategies(SubgraphStrategy(vertices: has('name', neq(lost)))).V().drop()"))
+                .startsWith(REFUSAL);
+        assertThat(submit(EmptyGraph.instance()
+                        .traversal()
+                        .withStrategies(strategy)
+                        .V()
+                        .drop()
+                        .asAdmin()
+                        .getBytecode()))
+                .startsWith(REFUSAL);
+    }
+
+    @Test
+    void refusesAnEmptyMapInTheResultOfAnArgumentStatement() throws Exception {
+        assertThat(submit("g.mergeV(g.inject(rows).unfold().select('lost').next())"))
+                .startsWith(REFUSAL);
     }
 
     /** {@code select()} prefers a key of its input to a label, and the keys of a lost map are unknown. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void refusesAnEmptyMapWhoseKeyMayHaveShadowedALabel() {
-        refusesAnEmptyMapThatReachesAMergeOrAProperty(
+    void refusesAnEmptyMapWhoseKeyMayHaveShadowedALabel() throws Exception {
+        refusesAnEmptyMapThatIsMatchedComparedOrStored(
                 "g.inject(rows).unfold().as('r').constant('a').as('name').select('r').select('lost').mergeV(project('name').by(select('name')))");
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void acceptsAnEmptyMapThatIsAggregatedBeforeAComputedMatch() {
-        acceptsRowsWhoseEmptyMapsAreNotUsed(
-                "g.inject(rows).unfold().as('r').select('lost').aggregate('all').mergeV(project('name').by(select('r').select('whole').select('name')))");
+    /** Runs {@code gremlin} in a transaction that is never committed. */
+    private static String submit(Object gremlin) throws Exception {
+        try (WebSocketProbe probe = new WebSocketProbe(cluster.getEndpoint(0), "app Gremlin-Javascript.3.7.4")) {
+            return probe.submit(
+                    UUID.randomUUID().toString(),
+                    gremlin instanceof String script ? "g.tx().begin(); " + script : gremlin,
+                    BINDINGS);
+        }
     }
 }
