@@ -26,13 +26,6 @@ public final class Slots {
         return value ^ (value >>> 31);
     }
 
-    /** The inverse of {@link #hash(long)}. The factors are the inverses of its factors modulo 2^64. */
-    public static long invertHash(long hash) {
-        long value = (hash ^ (hash >>> 31) ^ (hash >>> 62)) * 0x319642B2D24D8EC3L;
-        value = (value ^ (value >>> 27) ^ (value >>> 54)) * 0x96DE1B173F119089L;
-        return value ^ (value >>> 30) ^ (value >>> 60);
-    }
-
     /** FNV-1a followed by {@link #hash(long)}. */
     public static long hash(byte[] bytes, int offset, int length) {
         long state = FNV_OFFSET_BASIS;

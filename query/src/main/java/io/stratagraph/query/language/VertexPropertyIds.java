@@ -2,85 +2,117 @@ package io.stratagraph.query.language;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.Slots;
+import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.graph.PropertyValue;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.LongStream;
+import java.util.random.RandomGenerator;
+import org.apache.commons.lang3.math.NumberUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The ids of vertex properties. A value without a stored id has the top 53 bits of a hash of its vertex, key and index,
- * which JavaScript represents exactly.
+ * The ids of the values of one key of a vertex. A value without a stored id has a <em>derived</em> one: a string that encodes the
+ * vertex id, the key and the value's index, and so is unique in the graph. A value stores its derived id when its index changes.
  *
- * <p>Release 0.1.0 took 63 bits, and stored them for a value whose index changed. Such an id is shortened in the same
- * way. Inverting the hash distinguishes it from an id that a client supplied.
+ * <p>Releases up to 0.3.0 derived a <em>hashed</em> id from the same parts: 53 bits, or 63 in 0.1.0. One that they stored reads as the derived id
+ * of its index.
  */
 public final class VertexPropertyIds {
-    private static final int ID_BITS = 53;
-    private static final int WIDE_ID_BITS = 63;
+    private static final String PREFIX = "p~";
+    private static final int HASHED_ID_SHIFT = Long.SIZE - 53;
 
-    /** Exceeds the number of values that one write can hold. A random supplied id matches with probability 2^-39. */
+    /** Exceeds the number of values that one write can hold. */
     private static final long INDEX_LIMIT = 1 << 24;
 
-    private VertexPropertyIds() {}
+    /** A stored hashed id is recognized up to this many indexes before its own. A random supplied id matches with probability 2^-45. */
+    private static final int MAX_MOVE_DISTANCE = 255;
+
+    private final ElementId vertex;
+    private final String key;
+
+    /** What precedes the index in a derived id. */
+    private final String derivedIdPrefix;
+
+    public VertexPropertyIds(ElementId vertex, String key) {
+        this.vertex = vertex;
+        this.key = key;
+        ByteWriter parts = new ByteWriter();
+        vertex.writeTo(parts);
+        parts.writeString(key);
+        derivedIdPrefix = formatId(parts) + "~";
+    }
+
+    /** Returns an id to store with a value of {@code vertex} whose derived id may be taken. Its length depends on neither the vertex id nor the key. */
+    public static String generateId(RandomGenerator random, ElementId vertex) {
+        ByteWriter parts = new ByteWriter();
+        parts.writeLong(vertex.getHash());
+        parts.writeLong(random.nextLong());
+        return formatId(parts);
+    }
+
+    private static String formatId(ByteWriter parts) {
+        return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(parts.toByteArray());
+    }
 
     /**
      * Returns the ids of all {@code values} of {@code key}. A value that moved forward has stored the id of its former index,
      * so one that is loaded at that index takes the id of an index beyond all values.
      */
     public static List<Object> listIds(ElementId vertex, String key, List<PropertyValue> values) {
+        VertexPropertyIds source = new VertexPropertyIds(vertex, key);
         if (values.size() == 1) {
-            return List.of(getId(vertex, key, 0, values.getFirst()));
+            return List.of(source.getId(0, values.getFirst()));
         }
         List<Object> ids = new ArrayList<>(values.size());
         Set<Object> usedIds = HashSet.newHashSet(values.size());
         for (PropertyValue value : values) {
             long index = ids.size();
-            Object id = getId(vertex, key, index, value);
+            Object id = source.getId(index, value);
             while (!usedIds.add(id) && value.id() == null) {
                 index += INDEX_LIMIT;
-                id = getId(vertex, key, index, value);
+                id = source.getId(index, value);
             }
             ids.add(id);
         }
         return ids;
     }
 
-    /** Returns the id of {@code value}, which is at {@code index} among the values of {@code key}. */
-    static Object getId(ElementId vertex, String key, long index, PropertyValue value) {
-        Object storedId = value.id();
-        if (storedId == null) {
-
-            return Slots.hash(computeHashBase(vertex, key) + index) >>> (Long.SIZE - ID_BITS);
-        }
-        if (storedId instanceof Long id
-                && id >= 1L << ID_BITS
-                && isDerivedId(id, WIDE_ID_BITS, computeHashBase(vertex, key))) {
-            return id >>> (WIDE_ID_BITS - ID_BITS);
-        }
-        return storedId;
+    /** Returns the id of the value at {@code index} of {@code values}. Only a derived id depends on the earlier values. */
+    public static Object getId(ElementId vertex, String key, List<PropertyValue> values, int index) {
+        PropertyValue value = values.get(index);
+        return value.id() == null
+                ? listIds(vertex, key, values.subList(0, index + 1)).getLast()
+                : new VertexPropertyIds(vertex, key).getId(index, value);
     }
 
-    private static long computeHashBase(ElementId vertex, String key) {
+    private Object getId(long index, PropertyValue value) {
+        Object storedId = value.id();
+        if (storedId instanceof Long number) {
+            long hashBase = computeHashBase();
+            for (long formerIndex = index; formerIndex <= index + MAX_MOVE_DISTANCE; formerIndex++) {
+                long hash = Slots.hash(hashBase + formerIndex);
+                if (number == hash >>> HASHED_ID_SHIFT || number == hash >>> 1) {
+                    return derivedIdPrefix + formerIndex;
+                }
+            }
+        }
+        return storedId == null ? derivedIdPrefix + index : storedId;
+    }
+
+    /** Returns the id that release 0.3.0 gave to the property that has {@code id}, or null if {@code id} is not a derived one. */
+    public @Nullable Long findHashedId(Object id) {
+        long index = id instanceof String text && text.startsWith(derivedIdPrefix)
+                ? NumberUtils.toLong(text.substring(derivedIdPrefix.length()), -1)
+                : -1;
+        return index < 0 ? null : Slots.hash(computeHashBase() + index) >>> HASHED_ID_SHIFT;
+    }
+
+    private long computeHashBase() {
         byte[] keyBytes = key.getBytes(StandardCharsets.UTF_8);
         return vertex.getHash() + Slots.hash(keyBytes, 0, keyBytes.length);
-    }
-
-    /** Returns whether {@code value} has a derived id, also one that was stored when its index changed. */
-    public static boolean hasDerivedId(ElementId vertex, String key, PropertyValue value) {
-        return value.id() == null
-                || (getId(vertex, key, 0, value) instanceof Long id
-                        && isDerivedId(id, ID_BITS, computeHashBase(vertex, key)));
-    }
-
-    /** Tries all values of the hash's lowest bits, which an {@code id} of {@code bitCount} bits lacks. */
-    private static boolean isDerivedId(long id, int bitCount, long hashBase) {
-        int missingBitCount = Long.SIZE - bitCount;
-        return LongStream.range(0, 1L << missingBitCount)
-                .map(lowBits -> id << missingBitCount | lowBits)
-                .map(hash -> Slots.invertHash(hash) - hashBase)
-                .anyMatch(index -> index >= 0 && index < INDEX_LIMIT);
     }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.Slots;
 import io.stratagraph.model.graph.PropertyValue;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -16,33 +18,57 @@ class VertexPropertyIdsTest {
     private final Random random = new Random(1);
 
     @Test
-    void shortensDerivedIdsWhetherOrNotTheFirstReleaseStoredThem() {
-        for (int round = 0; round < 10_000; round++) {
-            ElementId vertex = ElementId.of(random.nextLong());
-            int index = random.nextInt(1 << random.nextInt(24));
-            long wideId = Slots.hash(vertex.getHash() + Slots.hash(new byte[] {'k'}, 0, 1) + index) >>> 1;
-            assertThat(VertexPropertyIds.getId(vertex, KEY, index, PropertyValue.of(1)))
-                    .isEqualTo(wideId >> 10);
-            assertThat(getIdOfStored(vertex, wideId)).isEqualTo(wideId < 1L << 53 ? wideId : wideId >> 10);
+    void derivesDistinctIdsForPartsThatAreSwappedOrJoinAlike() {
+        List<String> names = List.of("1", "11", "a", "aa", "a~1", "~", "EUR", "USD");
+        List<ElementId> vertices = new ArrayList<>(List.of(ElementId.of(1), ElementId.of(11), ElementId.of(-1)));
+        names.forEach(name -> vertices.add(ElementId.of(name)));
+        List<Object> ids = new ArrayList<>();
+        for (ElementId vertex : vertices) {
+            names.forEach(key -> ids.addAll(listDerivedIds(vertex, key, 12)));
+        }
+
+        assertThat(ids).hasSize(11 * 8 * 12).doesNotHaveDuplicates();
+    }
+
+    /** Clients save ids, and values store them. */
+    @Test
+    void keepsTheFormOfADerivedId() {
+        assertThat(listDerivedIds(ElementId.of("EUR"), "USD", 2))
+                .containsExactly("p~CgNFVVIDVVNE~0", "p~CgNFVVIDVVNE~1");
+    }
+
+    @Test
+    void convertsBetweenDerivedIdsAndTheHashedIdsOfEarlierReleases() {
+        for (int round = 0; round < 1_000; round++) {
+            ElementId vertex = round % 2 == 0 ? ElementId.of(random.nextLong()) : ElementId.of("v" + round);
+            int formerIndex = random.nextInt(256);
+            long hash = Slots.hash(vertex.getHash() + Slots.hash(new byte[] {'k'}, 0, 1) + formerIndex);
+            Object derivedId = listDerivedIds(vertex, KEY, formerIndex + 1).getLast();
+
+            assertThat(getIdOfStored(vertex, hash >>> 11)).isEqualTo(derivedId);
+            assertThat(getIdOfStored(vertex, hash >>> 1)).isEqualTo(derivedId);
+            assertThat(new VertexPropertyIds(vertex, KEY).findHashedId(derivedId))
+                    .isEqualTo(hash >>> 11);
         }
     }
 
     @Test
-    void derivesTheIdsOfEarlierReleasesForAnyStringId() {
-        for (String id : List.of("a", "k", "account-1")) {
-            ElementId vertex = ElementId.of(id);
-            assertThat(VertexPropertyIds.listIds(vertex, KEY, List.of(PropertyValue.of(1))))
-                    .containsExactly(Slots.hash(vertex.getHash() + Slots.hash(new byte[] {'k'}, 0, 1)) >>> 11);
+    void keepsSuppliedAndGeneratedIds() {
+        ElementId vertex = ElementId.of("v");
+        for (long round = 0; round < 10_000; round++) {
+            for (Object id : List.of(
+                    round, random.nextLong(), random.nextLong() >>> 11, VertexPropertyIds.generateId(random, vertex))) {
+                assertThat(getIdOfStored(vertex, id)).isEqualTo(id);
+                assertThat(new VertexPropertyIds(vertex, KEY).findHashedId(id)).isNull();
+            }
         }
     }
 
-    @Test
-    void keepsSuppliedIds() {
-        random.longs(10_000)
-                .forEach(id -> assertThat(getIdOfStored(ElementId.of("v"), id)).isEqualTo(id));
+    private static List<Object> listDerivedIds(ElementId vertex, String key, int count) {
+        return VertexPropertyIds.listIds(vertex, key, Collections.nCopies(count, PropertyValue.of(1)));
     }
 
-    private static Object getIdOfStored(ElementId vertex, long storedId) {
-        return VertexPropertyIds.getId(vertex, KEY, 0, new PropertyValue(1, storedId, Map.of()));
+    private static Object getIdOfStored(ElementId vertex, Object storedId) {
+        return VertexPropertyIds.getId(vertex, KEY, List.of(new PropertyValue(1, storedId, Map.of())), 0);
     }
 }

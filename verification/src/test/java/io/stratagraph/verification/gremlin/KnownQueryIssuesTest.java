@@ -74,7 +74,6 @@ class KnownQueryIssuesTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void returnsDistinctPropertyIdsIfVertexIdAndKeyAreSwapped() throws Exception {
         http.query("g.addV().property(id, 'EUR').property('USD', 1).addV().property(id, 'USD').property('EUR', 2)");
 

@@ -3,6 +3,8 @@ package io.stratagraph.verification.gremlin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.Slots;
 import io.stratagraph.verification.cluster.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -333,7 +335,7 @@ class QuerySemanticsTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void refusesAnIdThatNamesPropertiesOfTwoVertices(boolean haveValuesMoved, @TempDir Path directory)
+    void distinguishesThePropertiesOfVerticesWhoseIdAndKeyAreSwapped(boolean haveValuesMoved, @TempDir Path directory)
             throws Exception {
         runScript(client, CREATE_GRAPH);
         String prefix = haveValuesMoved ? "0;" : "";
@@ -342,19 +344,23 @@ class QuerySemanticsTest {
                 "~id,~label,USD:Int[],EUR:Int[]\nEUR,currency,%s1,\nUSD,currency,,%s2\n".formatted(prefix, prefix));
         cluster.runSuccessfully("load", file.toString());
         runScript(client, "g.V('EUR','USD').properties().hasValue(0).drop()");
+        ElementId vertex = ElementId.of("USD");
+        long hashedId = Slots.hash(vertex.getHash() + ElementId.of("EUR").getHash() + (haveValuesMoved ? 1 : 0)) >>> 11;
         Map<String, Object> bindings = Map.of(
-                "saved", client.submit("g.V('USD').properties().id()").one().getObject());
+                "saved", client.submit("g.V('USD').properties().id()").one().getObject(), "hashed", hashedId);
 
-        for (String operand : List.of("saved", "neq(saved)", "within([saved,1])", "not(eq(saved)).and(gt(0))")) {
+        assertThat(runScript(client, "g.V('EUR','USD').properties().id().dedup().count()"))
+                .isEqualTo("[2]");
+        for (String operand : List.of("hashed", "neq(hashed)", "within([hashed,1])", "not(eq(hashed)).and(gt(0))")) {
             assertThatThrownBy(
                             () -> runScript(client, "g.V().properties().hasId(%s).drop()".formatted(operand), bindings))
-                    .hasMessageContaining("is ambiguous");
+                    .hasMessageContaining("had before release 0.4.0");
         }
-        runScript(client, "g.V('USD').properties().hasId(saved).drop()", bindings);
+        runScript(client, "g.V().properties().hasId(saved).drop()", bindings);
 
         assertThat(runScript(client, "g.V('EUR','USD').values()")).isEqualTo("[1]");
-        assertThat(runScript(client, "g.V().properties().hasId(saved).value()", bindings))
-                .isEqualTo("[1]");
+        runScript(client, "g.V('USD').property(list, 'rate', 3, T.id, 7L).count()");
+        assertThat(runScript(client, "g.V().properties().hasId(7).value()")).isEqualTo("[3]");
     }
 
     @Test

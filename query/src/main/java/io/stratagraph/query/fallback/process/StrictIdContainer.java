@@ -3,7 +3,6 @@ package io.stratagraph.query.fallback.process;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.query.fallback.structure.StoredVertexProperty;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Set;
 import org.apache.tinkerpop.gremlin.process.traversal.NotP;
@@ -17,15 +16,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A {@code hasId()} for which {@code '1'} and {@code 1} are different ids, as they are for {@code V()}.
  *
- * <p>The derived id of a vertex property is unique only within its vertex. An operand that turns out to name properties of two
- * vertices fails the request, which then writes nothing.
+ * <p>An operand that is the id which a tested vertex property had in release 0.3.0 fails the request, which then writes nothing.
+ * It would match no property, so that a negated test would pass the one that the client means to exclude.
  */
 final class StrictIdContainer extends HasContainer {
-    /** The vertex at which each operand has matched a property with a derived id. */
-    private final HashMap<Object, Object> vertexIdsByOperand = new HashMap<>();
-
     /** Null until the first vertex property is tested. */
-    private @Nullable HashSet<Object> operands;
+    private @Nullable HashSet<Long> numericOperands;
 
     StrictIdContainer(P<?> predicate) {
         super(T.id.getAccessor(), predicate);
@@ -33,16 +29,8 @@ final class StrictIdContainer extends HasContainer {
 
     @Override
     protected boolean testId(Element element) {
-        if (element instanceof StoredVertexProperty<?> property
-                && isOperand(property.id())
-                && property.hasDerivedId()) {
-            Object vertexId = property.element().id();
-            Object firstVertexId = vertexIdsByOperand.computeIfAbsent(property.id(), _ -> vertexId);
-            if (!firstVertexId.equals(vertexId)) {
-                throw StratagraphException.invalidRequest(
-                        "hasId(%s) is ambiguous: two vertices have a property with that id; start at the one vertex that you mean"
-                                .formatted(property.id()));
-            }
+        if (element instanceof StoredVertexProperty<?> property) {
+            refuseHashedId(property);
         }
         return super.testId(element);
     }
@@ -52,15 +40,19 @@ final class StrictIdContainer extends HasContainer {
         return testId(element);
     }
 
-    private boolean isOperand(Object id) {
-        if (operands == null) {
-            operands = new HashSet<>();
-            addOperands(getPredicate(), operands);
+    private void refuseHashedId(StoredVertexProperty<?> property) {
+        if (numericOperands == null) {
+            numericOperands = new HashSet<>();
+            addOperands(getPredicate(), numericOperands);
         }
-        return operands.contains(id);
+        if (!numericOperands.isEmpty() && numericOperands.contains(property.findHashedId())) {
+            throw StratagraphException.invalidRequest(
+                    "hasId(%d) has the id that a vertex property had before release 0.4.0; its id is now '%s'"
+                            .formatted(property.findHashedId(), property.id()));
+        }
     }
 
-    private static void addOperands(@Nullable Object operand, Set<Object> target) {
+    private static void addOperands(@Nullable Object operand, Set<Long> target) {
         switch (operand) {
             case ConnectiveP<?> connective -> addOperands(connective.getPredicates(), target);
             case NotP<?> negation -> addOperands(negation.negate(), target);

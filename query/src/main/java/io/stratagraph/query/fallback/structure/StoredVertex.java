@@ -271,14 +271,7 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
     }
 
     private <V> VertexProperty<V> createProperty(String key, int index, List<PropertyValue> values) {
-        PropertyValue value = values.get(index);
-        // Only a derived id depends on the earlier values.
-        List<PropertyValue> relevantValues = value.id() == null ? values.subList(0, index + 1) : List.of(value);
-        return createProperty(
-                key,
-                index,
-                value,
-                VertexPropertyIds.listIds(id, key, relevantValues).getLast());
+        return createProperty(key, index, values.get(index), VertexPropertyIds.getId(id, key, values, index));
     }
 
     @Override
@@ -311,7 +304,7 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
         }
         // A derived id depends on the index, so it could repeat the id of a value that has moved or is replaced.
         Object propertyId = ElementHelper.getIdValue(keyValues)
-                .orElse(values.isEmpty() && !graph.isPropertyInUse(id, key) ? null : graph.generatePropertyId());
+                .orElse(values.isEmpty() && !graph.isPropertyInUse(id, key) ? null : graph.generatePropertyId(id));
         values = AppendedValues.appendValue(
                 values, new PropertyValue(KeyValues.copyValue(value), propertyId, metaProperties));
         writeValues(key, values);

@@ -33,9 +33,9 @@ public final class StoredVertexProperty<V> implements VertexProperty<V> {
         return id;
     }
 
-    /** Returns whether the id is a hash of the vertex, the key and an index, which another vertex can have too. */
-    public boolean hasDerivedId() {
-        return VertexPropertyIds.hasDerivedId(vertex.getId(), key, original);
+    /** Returns the id that this property had in release 0.3.0, or null if its id has not changed. */
+    public @Nullable Long findHashedId() {
+        return new VertexPropertyIds(vertex.getId(), key).findHashedId(id);
     }
 
     @Override
@@ -119,7 +119,7 @@ public final class StoredVertexProperty<V> implements VertexProperty<V> {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        // A derived id is unique only within its vertex.
+        // A client can supply one id at several vertices.
         return other instanceof StoredVertexProperty<?> property
                 ? id.equals(property.id) && vertex.equals(property.vertex)
                 : ElementHelper.areEqual(this, other);

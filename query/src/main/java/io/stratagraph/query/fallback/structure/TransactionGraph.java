@@ -8,6 +8,7 @@ import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.query.language.VertexPropertyIds;
 import io.stratagraph.transaction.ElementIds;
 import io.stratagraph.transaction.GraphTransaction;
 import java.util.Arrays;
@@ -213,8 +214,8 @@ public final class TransactionGraph implements Graph {
         return usedProperties != null && usedProperties.contains(Map.entry(vertex, key));
     }
 
-    Object generatePropertyId() {
-        return ElementIds.generateVertexId(random).toValue();
+    Object generatePropertyId(ElementId vertex) {
+        return VertexPropertyIds.generateId(random, vertex);
     }
 
     private static ElementId convertSuppliedId(Object value) {
