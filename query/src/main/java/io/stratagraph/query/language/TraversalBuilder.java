@@ -24,8 +24,10 @@ import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSo
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
 import org.apache.tinkerpop.gremlin.process.traversal.lambda.CardinalityValueTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.MergeEdgeStepPlaceholder;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.HasContainer;
 import org.apache.tinkerpop.gremlin.process.traversal.strategy.TraversalStrategyProxy;
 import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalHelper;
+import org.apache.tinkerpop.gremlin.structure.T;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,15 +79,13 @@ public final class TraversalBuilder {
                 arguments[index] = buildArgument(instruction.getArguments()[index]);
             }
             protectStoredCollections(instruction.getOperator(), arguments);
-            if (instruction.getOperator().equals("hasId") && arguments.length > 1 && !(arguments[0] instanceof P)) {
-                // Each of several arguments is one id. TinkerPop 3.8.1 would unroll a collection among them.
-                arguments = new Object[] {P.within(Arrays.asList(arguments))};
-            }
             Invocation invocation = overloads.selectOverload(instruction.getOperator(), arguments);
             if (instruction.getOperator().equals("tail")
                     && invocation.arguments().length > 0
                     && invocation.arguments()[0] != Scope.local) {
                 addTailStep((Traversal.Admin<?, ?>) result, invocation.arguments());
+            } else if (instruction.getOperator().equals("hasId") && hasCollectionAmongIds(arguments)) {
+                addIdFilter((Traversal.Admin<?, ?>) result, arguments);
             } else {
                 result = invokeMethod(instruction.getOperator(), invocation.method(), result, invocation.arguments());
             }
@@ -103,6 +103,16 @@ public final class TraversalBuilder {
                 arguments[arguments.length - 1] = new Reducer(Operator.addAll);
             }
         }
+    }
+
+    private static boolean hasCollectionAmongIds(@Nullable Object[] ids) {
+        return ids.length > 1 && !(ids[0] instanceof P) && Arrays.stream(ids).anyMatch(Collection.class::isInstance);
+    }
+
+    /** Takes each of {@code ids} as one id. TinkerPop 3.8.1 would unroll a collection among them. */
+    private static void addIdFilter(Traversal.Admin<?, ?> traversal, @Nullable Object[] ids) {
+        traversal.getBytecode().addStep("hasId", ids);
+        TraversalHelper.addHasContainer(traversal, new HasContainer(T.id.getAccessor(), P.within(Arrays.asList(ids))));
     }
 
     private static void addTailStep(Traversal.Admin<?, ?> traversal, @Nullable Object[] arguments) {

@@ -164,11 +164,22 @@ class ScriptGrammarTest {
         if (arguments.contains("egex(")) {
             return arguments;
         }
+        if (TraversalHelper.anyStepRecursively(step -> hasListAmongIds(step.getTraversal()), traversal)) {
+            // TinkerPop 3.8.1 unrolls that list, against its later releases, so the nesting of the ids differs.
+            steps = steps.replaceAll("[\\[\\]]", "");
+        }
         char[] characters = steps.toCharArray();
         if (steps.contains("{") || arguments.contains("Set[")) {
             Arrays.sort(characters);
         }
         return arguments + " " + new String(characters);
+    }
+
+    private static boolean hasListAmongIds(Traversal.Admin<?, ?> traversal) {
+        return traversal.getBytecode().getStepInstructions().stream()
+                .anyMatch(step -> step.getOperator().equals("hasId")
+                        && step.getArguments().length > 1
+                        && Arrays.stream(step.getArguments()).anyMatch(List.class::isInstance));
     }
 
     private static String describeValue(Object value) {
