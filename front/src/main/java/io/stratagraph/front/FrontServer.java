@@ -109,7 +109,8 @@ public final class FrontServer implements AutoCloseable {
                 new TransactionManager(runtime, view, options.forwardsIntents(), options.readPolicy());
         Map<String, AdminOperation> operations = AdminOperations.create(runtime, view, transactions).stream()
                 .collect(Collectors.toMap(AdminOperation::name, operation -> operation));
-        RequestDispatcher dispatcher = new RequestDispatcher(runtime, transactions, options);
+        RequestDispatcher dispatcher =
+                new RequestDispatcher(runtime, transactions, options.defaultTimeout(), options.slowQueryThreshold());
         return new Lane(
                 runtime,
                 view,

@@ -1,5 +1,6 @@
 package io.stratagraph.front.server;
 
+import io.netty.channel.Channel;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.Futures;
@@ -37,14 +38,11 @@ final class ActiveRequest {
 
     boolean isLongRunning;
 
-    /** Null in a session, which follows its connections itself. */
-    @Nullable
-    ClientConnection connection;
+    /** The channel whose close cancels the request. Null in a session, which follows its connections itself. */
+    private @Nullable Channel channel;
 
-    StatusEndpoints.@Nullable RunningQuery runningQuery;
-
-    /** Completes when an error may be sent, with whether another request may have committed the transaction of this one. */
-    CompletableFuture<Boolean> errorBarrier = OPEN_BARRIER;
+    private @Nullable RunningQuery runningQuery;
+    private CompletableFuture<Boolean> errorBarrier = OPEN_BARRIER;
 
     ActiveRequest(MemoryPool pool, long startNanos, long timeoutMillis) {
         this.context = new RequestContext(
@@ -56,6 +54,33 @@ final class ActiveRequest {
 
     RequestContext getContext() {
         return context;
+    }
+
+    @Nullable
+    Channel getChannel() {
+        return channel;
+    }
+
+    void setChannel(Channel newChannel) {
+        channel = newChannel;
+    }
+
+    @Nullable
+    RunningQuery getRunningQuery() {
+        return runningQuery;
+    }
+
+    void setRunningQuery(RunningQuery query) {
+        runningQuery = query;
+    }
+
+    /** Returns a future that completes when an error may be sent, with whether another request may have committed its transaction. */
+    CompletableFuture<Boolean> getErrorBarrier() {
+        return errorBarrier;
+    }
+
+    void setErrorBarrier(CompletableFuture<Boolean> barrier) {
+        errorBarrier = barrier;
     }
 
     long getStartNanos() {

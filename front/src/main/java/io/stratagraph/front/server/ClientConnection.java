@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * One client socket, and the first handler of its pipeline. Confined to its lane's loop. Messages written during one iteration
  * of the loop share one flush, and on a busy lane those of a few milliseconds do: a flush costs a system call and wakes the client.
  */
-final class ClientConnection extends ChannelInboundHandlerAdapter {
+final class ClientConnection extends ChannelInboundHandlerAdapter implements SessionConnection {
     private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
     private static final long MIN_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -95,8 +95,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
                 .addListener(_ -> userNamesBySessionListener.keySet().forEach(Runnable::run));
     }
 
-    /** Returns a positive random number. */
-    int getId() {
+    @Override
+    public int getId() {
         return id;
     }
 
@@ -106,11 +106,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     List<ServerLane> getAllLanes() {
         return allLanes;
-    }
-
-    /** Returns the lane that runs the session {@code key}, which is the same for every connection. */
-    ServerLane getSessionLane(SessionKey key) {
-        return allLanes.get(Math.floorMod(key.hashCode(), allLanes.size()));
     }
 
     CommitFailureGuard getCommitGuard() {
@@ -127,6 +122,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     void markWebSocket() {
         isWebSocket = true;
+    }
+
+    /** Counts {@code request}, and cancels it if the connection closes. */
+    void addRequest(ActiveRequest request) {
+        request.setChannel(channel);
+        changeRequestCount(1);
     }
 
     void changeRequestCount(int delta) {
@@ -153,8 +154,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         return sessionUseCount::decrementAndGet;
     }
 
-    /** Like {@link #keepOpen}, and runs {@code listener} on {@code loop} when the connection closes or {@linkplain #abortTransactions aborts its transactions}. */
-    Cancellable addCloseListener(EventLoop loop, String userName, Runnable listener) {
+    @Override
+    public Cancellable addCloseListener(EventLoop loop, String userName, Runnable listener) {
         Runnable forwarder = () -> loop.execute(listener);
         userNamesBySessionListener.put(forwarder, userName);
         if (!isOpen()) {
@@ -251,7 +252,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             operation.cancel(reason);
         }
         for (ActiveRequest request : lane.dispatcher().listRequests()) {
-            if (request.connection == this) {
+            if (channel.equals(request.getChannel())) {
                 request.getContext().cancel(reason);
             }
         }

@@ -140,6 +140,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
                 SaslGate gate =
                         new SaslGate(authenticator, new UnauthenticatedFrameLimiter(unauthenticatedBytes), login);
                 WebSocketHandler.upgrade(context, request, connection, gate);
+                context.pipeline().remove(HttpRequestReader.class);
             } else if (login == null || !login.isValid()) {
                 sendFailure(ClientError.UNAUTHENTICATED);
             } else if (path.equals(StatusEndpoints.SERVER_PATH)) {
@@ -347,6 +348,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter {
                 connection
                         .getLane()
                         .dispatcher()
+                        .getSessions()
                         .refuseUndecoded(
                                 connection,
                                 login,

@@ -4,17 +4,13 @@ import io.netty.buffer.ByteBuf;
 import io.stratagraph.front.server.AdmissionControl.Priority;
 import io.stratagraph.front.server.access.Login;
 import io.stratagraph.front.server.access.Role;
-import io.stratagraph.front.server.wire.DriverProfile;
 import io.stratagraph.front.server.wire.RequestSummary;
-import io.stratagraph.front.server.wire.SessionIdSearch;
 import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.query.language.Query;
-import io.stratagraph.query.language.QueryLimits;
 import io.stratagraph.query.plan.cache.PlanCache;
 import io.stratagraph.query.plan.compiler.Compilation;
-import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.Rpc;
@@ -25,14 +21,12 @@ import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.transaction.TransactionManager;
 import io.stratagraph.transaction.read.ReadLoad;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.apache.tinkerpop.gremlin.process.traversal.GraphOp;
+import java.util.function.Supplier;
 import org.apache.tinkerpop.gremlin.util.Tokens;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +48,7 @@ public final class RequestDispatcher {
     private final RequestMetrics metrics;
     private final HeavyQueryScheduler heavyQueries;
     private final QueryExecutor executor;
-    private final SessionTable sessions;
+    private final SessionDispatcher sessions;
     private final RequestTable requests;
     private final PauseDetector pauseDetector;
     private final StarvationDetector starvation;
@@ -64,17 +58,22 @@ public final class RequestDispatcher {
     /** The connection that had the most requests in progress when it last sent one. */
     private @Nullable ClientConnection busiestConnection;
 
-    public RequestDispatcher(NettyRuntime runtime, TransactionManager transactions, ServerOptions options) {
+    public RequestDispatcher(
+            NettyRuntime runtime,
+            TransactionManager transactions,
+            Duration defaultTimeout,
+            Duration slowQueryThreshold) {
         this.loop = runtime.getLoop();
         this.rpc = runtime.getRpc();
         this.memory = runtime.getMemoryPool();
         this.exemptOutput = memory.openAccount(null);
         this.readLoad = transactions.getReadLoad();
-        this.defaultTimeoutMillis = options.defaultTimeout().toMillis();
-        this.metrics = new RequestMetrics(runtime.getMeterRegistry(), options.slowQueryThreshold());
+        this.defaultTimeoutMillis = defaultTimeout.toMillis();
+        this.metrics = new RequestMetrics(runtime.getMeterRegistry(), slowQueryThreshold);
         this.heavyQueries = new HeavyQueryScheduler(loop);
         this.executor = new QueryExecutor(transactions, metrics, heavyQueries);
-        this.sessions = new SessionTable(transactions, executor, memory, runtime::getEpochMillis);
+        this.sessions = new SessionDispatcher(
+                this, loop, new SessionTable(transactions, executor, memory, runtime::getEpochMillis), defaultTimeout);
         this.starvation = new StarvationDetector(loop.getNanos(), runtime.getLoop()::getCpuNanos);
         this.pauseDetector = new PauseDetector(loop);
         this.requests = new RequestTable(loop, memory, this::recordDelay);
@@ -88,82 +87,19 @@ public final class RequestDispatcher {
     /** Responds to the message of {@code compiler} through {@code responder}, exactly once. */
     void dispatch(ClientConnection connection, Login login, RequestCompiler compiler, Responder responder) {
         WireRequest message = compiler.getMessage();
-        if (message.operation().equals(Tokens.OPS_CLOSE)) {
-            closeSession(connection, login, message, responder);
-            return;
-        }
         Object sessionId = message.arguments().get(Tokens.ARGS_SESSION);
-        if (sessionId == null) {
-            runRequest(connection, login, compiler, null, responder, error -> sendError(responder, error));
-            return;
+        if (message.operation().equals(Tokens.OPS_CLOSE)) {
+            sessions.closeSession(connection, new SessionKey(login.userName(), String.valueOf(sessionId)), responder);
+        } else if (sessionId != null) {
+            sessions.dispatch(
+                    connection, new SessionKey(login.userName(), sessionId.toString()), login, compiler, responder);
+        } else {
+            runAlone(connection, login, compiler, responder);
         }
-        SessionKey key = new SessionKey(login.userName(), sessionId.toString());
-        RequestDispatcher owner = connection.getSessionLane(key).dispatcher();
-        boolean isRefusing = isRefusing(connection, responder);
-        Cancellable use = connection.keepOpen();
-        boolean isCommit = message.isOperation(GraphOp.TX_COMMIT);
-        // The .NET driver closes no session.
-        boolean precedesClose = (isCommit || message.isOperation(GraphOp.TX_ROLLBACK))
-                && responder.getDriver().language() != DriverProfile.Language.DOTNET;
-        // Set before the results are sent, and again afterwards to restart its timeout.
-        connection.setAwaitsSessionClose(precedesClose);
-        Consumer<@Nullable ClientError> listener = error -> loop.execute(() -> {
-            connection.setAwaitsSessionClose(precedesClose);
-            connection.getCommitGuard().recordResponse(key, isCommit ? error : null);
-            sendError(responder, error);
-            use.cancel();
-        });
-        if (key.sessionId().length() > SessionKey.MAX_ID_LENGTH) {
-            listener.accept(
-                    ClientError.of(QueryLimits.newLimitError("characters in a session id", SessionKey.MAX_ID_LENGTH)));
-            return;
-        }
-        owner.loop.execute(() -> {
-            if (isRefusing && !owner.sessions.hasTransaction(key)) {
-                owner.refuseInSession(connection, key, compiler, STOPPING, listener);
-            } else {
-                owner.runRequest(connection, login, compiler, key, new ForwardingResponder(responder, loop), listener);
-            }
-        });
     }
 
-    private void refuseInSession(
-            ClientConnection connection,
-            SessionKey key,
-            RequestCompiler compiler,
-            ClientError error,
-            Consumer<@Nullable ClientError> listener) {
-        sessions.recordRefusal(
-                        key,
-                        new RefusedRequest(
-                                error.code(), connection.getId(), compiler.opensTransaction(), compiler.mayCommit()))
-                .thenAccept(isInDoubt -> listener.accept(isInDoubt ? error.toUnknownOutcome() : error));
-    }
-
-    /** Ends the transaction of a {@code message} that was not decoded, if it names a session, and then passes {@code error} to {@code sender}. */
-    void refuseUndecoded(
-            ClientConnection connection,
-            Login login,
-            @Nullable WireFormat format,
-            ByteBuf message,
-            ClientError error,
-            Consumer<ClientError> sender) {
-        boolean isBytecode =
-                format != null && format.decodeHeader(message).operation().equals(Tokens.OPS_BYTECODE);
-        List<CompletableFuture<?>> updates = new ArrayList<>();
-        Set<String> sessionIds = SessionIdSearch.findSessionIds(message);
-        boolean opensTransaction = !sessionIds.isEmpty() && SessionIdSearch.mayOpenTransaction(message, isBytecode);
-        RefusedRequest refused = new RefusedRequest(error.code(), connection.getId(), opensTransaction, false);
-        for (String sessionId : sessionIds) {
-            SessionKey key = new SessionKey(login.userName(), sessionId);
-            RequestDispatcher owner = connection.getSessionLane(key).dispatcher();
-            updates.add(Futures.callAcrossLoops(loop, owner.loop, () -> owner.sessions.recordRefusal(key, refused)));
-        }
-        Cancellable use = connection.keepOpen();
-        CompletableFuture.allOf(updates.toArray(CompletableFuture<?>[]::new)).thenRun(() -> {
-            sender.accept(error);
-            use.cancel();
-        });
+    SessionDispatcher getSessions() {
+        return sessions;
     }
 
     /** Returns the id of {@code message} if the caller must refuse it with {@link #OVERLOADED} instead of decoding it, or else null. */
@@ -233,11 +169,11 @@ public final class RequestDispatcher {
     }
 
     /** An HTTP response can tell its client to reconnect, but a WebSocket has no such message. */
-    private static boolean isRefusing(ClientConnection connection, Responder responder) {
+    static boolean isRefusing(ClientConnection connection, Responder responder) {
         return connection.isDraining() && responder.isStreaming();
     }
 
-    private void sendError(Responder responder, @Nullable ClientError error) {
+    void sendError(Responder responder, @Nullable ClientError error) {
         if (error != null) {
             metrics.recordError(error.code());
             responder.sendError(error);
@@ -251,53 +187,46 @@ public final class RequestDispatcher {
                 loop.getNanos(), Math.max(laneDelayNanos, readLoad.getQueueDelayNanos()), getForegroundCount());
     }
 
-    /**
-     * Calls {@code listener} once, with the error to send or with null after the results. With a {@code session}, {@code
-     * connection} may belong to another lane.
-     */
-    private void runRequest(
-            ClientConnection connection,
-            Login login,
-            RequestCompiler compiler,
-            @Nullable SessionKey session,
-            Responder responder,
-            Consumer<@Nullable ClientError> listener) {
-        if (session == null && (isRefusing(connection, responder) || !connection.isOpen())) {
-            listener.accept(STOPPING);
+    private void runAlone(ClientConnection connection, Login login, RequestCompiler compiler, Responder responder) {
+        if (isRefusing(connection, responder) || !connection.isOpen()) {
+            sendError(responder, STOPPING);
             return;
         }
         QueryRequest request = tryAdmitRequest(
-                session == null ? countCompetingRequests(connection) : getForegroundCount(),
-                login,
-                compiler,
-                responder,
-                error -> {
-                    if (session == null) {
-                        listener.accept(error);
-                    } else {
-                        refuseInSession(connection, session, compiler, error, listener);
-                    }
-                });
+                countCompetingRequests(connection), login, compiler, responder, error -> sendError(responder, error));
         if (request == null) {
             return;
         }
-        WireRequest message = compiler.getMessage();
+        connection.addRequest(request.state());
+        startRequest(
+                request,
+                () -> {
+                    reserveMessageMemory(request, compiler.getMessage());
+                    return executor.runAlone(request);
+                },
+                error -> {
+                    connection.changeRequestCount(-1);
+                    sendError(responder, error);
+                });
+    }
+
+    /** Cancels {@code request} and throws if the lane has no memory for its {@code message}. */
+    void reserveMessageMemory(QueryRequest request, WireRequest message) {
+        request.context().reserveMemory(MemoryCharges.computeRequestCharge(memory, message.byteCount()));
+    }
+
+    /** Starts {@code work}, and calls {@code listener} once, with the error to send or with null after the results. */
+    void startRequest(
+            QueryRequest request, Supplier<CompletableFuture<Void>> work, Consumer<@Nullable ClientError> listener) {
         ActiveRequest state = request.state();
-        state.runningQuery = new StatusEndpoints.RunningQuery(message.id(), login.userName(), request.query());
         requests.addRequest(state);
         admission.recordAdmission();
-        if (session == null) {
-            state.connection = connection;
-            connection.changeRequestCount(1);
-        }
         state.getOutcome().whenComplete((_, failure) -> {
             requests.removeRequest(state);
-            if (session == null) {
-                connection.changeRequestCount(-1);
-            }
             ClientError error = failure == null ? null : ClientError.of(failure);
-            state.errorBarrier.thenAccept(
-                    isInDoubt -> listener.accept(error != null && isInDoubt ? error.toUnknownOutcome() : error));
+            state.getErrorBarrier()
+                    .thenAccept(isInDoubt ->
+                            listener.accept(error != null && isInDoubt ? error.toUnknownOutcome() : error));
             long endNanos = loop.getNanos();
             rpc.recordClientRequest(endNanos - state.getStartNanos());
             heavyQueries.recordRequest(request.context(), endNanos);
@@ -307,18 +236,7 @@ public final class RequestDispatcher {
                     endNanos,
                     error == null ? "OK" : error.code().name());
         });
-        Futures.callSafely(() -> {
-                    // A session must also learn of a request that the reservation cancels. It runs none before a later
-                    // task of the loop.
-                    CompletableFuture<Void> submitted = session == null
-                            ? null
-                            : sessions.activateSession(session)
-                                    .submit(new SessionRequest(
-                                            request, login, connection, compiler.opensTransaction()));
-                    request.context().reserveMemory(MemoryCharges.computeRequestCharge(memory, message.byteCount()));
-                    return submitted == null ? executor.runAlone(request) : submitted;
-                })
-                .whenComplete((_, failure) -> state.finish(failure, loop.getNanos()));
+        Futures.callSafely(work).whenComplete((_, failure) -> state.finish(failure, loop.getNanos()));
     }
 
     /** Leaves out what the busiest connection has beyond this one, so that a client that floods the lane is refused alone. */
@@ -332,7 +250,8 @@ public final class RequestDispatcher {
     }
 
     /** Returns null after it has passed an error to {@code listener}. */
-    private @Nullable QueryRequest tryAdmitRequest(
+    @Nullable
+    QueryRequest tryAdmitRequest(
             int requestCount,
             Login login,
             RequestCompiler compiler,
@@ -370,6 +289,7 @@ public final class RequestDispatcher {
             ActiveRequest request = new ActiveRequest(memory, startNanos, options.timeoutMillis());
             request.getContext().recordWork(compiler.getMessage().byteCount() / MESSAGE_BYTES_PER_WORK_UNIT);
             request.getContext().setUserName(login.userName());
+            request.setRunningQuery(new RunningQuery(compiler.getMessage().id(), login.userName(), query));
             request.getContext().setSheddable(!query.isMutating());
             return new QueryRequest(query, compilation, options, loop, request, responder);
         } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
@@ -385,35 +305,5 @@ public final class RequestDispatcher {
         metrics.recordOverload();
         listener.accept(OVERLOADED);
         return false;
-    }
-
-    /** Bypasses admission, because an error response to a close terminates a process that uses the JavaScript driver. */
-    private void closeSession(ClientConnection connection, Login login, WireRequest message, Responder responder) {
-        SessionKey key = new SessionKey(
-                login.userName(), String.valueOf(message.arguments().get(Tokens.ARGS_SESSION)));
-        boolean isGuarded = responder.getDriver().mayIgnoreCommitResponse();
-        // An HTTP client may have sent its commit over another connection.
-        boolean checksCluster = isGuarded && !responder.isStreaming();
-        long deadlineNanos = loop.getNanos() + TimeUnit.MILLISECONDS.toNanos(defaultTimeoutMillis);
-        RequestDispatcher owner = connection.getSessionLane(key).dispatcher();
-        Cancellable use = connection.keepOpen();
-        CompletableFuture<Void> closed = Futures.callAcrossLoops(loop, owner.loop, () -> {
-            Session session = owner.sessions.activateSession(key);
-            CompletableFuture<Void> aborted = session.abort("its session was closed");
-            return checksCluster ? session.closeInCluster(deadlineNanos) : aborted;
-        });
-        closed.whenComplete((_, failure) -> {
-            connection.setAwaitsSessionClose(false);
-            use.cancel();
-            ClientError commitError = connection.getCommitGuard().takeFailure(key);
-            ClientError error = commitError == null && failure != null ? ClientError.of(failure) : commitError;
-            if (!isGuarded || error == null) {
-                responder.send(responder.encodeResults(List.of(), true));
-            } else if (responder.getDriver().language() == DriverProfile.Language.PYTHON) {
-                CommitFailureGuard.raiseInPython(connection, responder, error);
-            } else {
-                connection.close();
-            }
-        });
     }
 }

@@ -66,7 +66,7 @@ final class Session {
     private final Consumer<Session> idleListener;
 
     /** Has each connection that carried a request in progress or of the open transaction. */
-    private final Map<ClientConnection, Cancellable> closeListeners = new HashMap<>();
+    private final Map<SessionConnection, Cancellable> closeListeners = new HashMap<>();
 
     private final Set<RequestContext> pendingRequests = new LinkedHashSet<>();
     private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(null);
@@ -132,7 +132,7 @@ final class Session {
 
     CompletableFuture<Void> submit(SessionRequest submitted) {
         QueryRequest request = submitted.request();
-        ClientConnection connection = submitted.connection();
+        SessionConnection connection = submitted.connection();
         boolean isNewConnection = !closeListeners.containsKey(connection);
         if (isNewConnection) {
             closeListeners.put(
@@ -149,7 +149,7 @@ final class Session {
         CompletableFuture<Boolean> errorBarrier = new CompletableFuture<>();
         Consumer<SessionClaim.@Nullable State> errorRelease =
                 stored -> errorBarrier.complete(verdict.isInDoubt(stored));
-        request.state().errorBarrier = errorBarrier;
+        request.state().setErrorBarrier(errorBarrier);
         request.state().getOutcome().whenComplete((_, error) -> {
             pendingRequests.remove(request.context());
             if (error != null && !errorBarrier.isDone()) {
@@ -258,7 +258,7 @@ final class Session {
         };
     }
 
-    private void handleConnectionClose(ClientConnection connection) {
+    private void handleConnectionClose(SessionConnection connection) {
         Cancellable listener = closeListeners.remove(connection);
         if (listener != null) {
             listener.cancel();

@@ -7,4 +7,4 @@ import io.stratagraph.front.server.access.Login;
  *
  * @param opensTransaction whether it begins a transaction if the session has none
  */
-record SessionRequest(QueryRequest request, Login login, ClientConnection connection, boolean opensTransaction) {}
+record SessionRequest(QueryRequest request, Login login, SessionConnection connection, boolean opensTransaction) {}

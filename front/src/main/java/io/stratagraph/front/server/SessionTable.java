@@ -71,7 +71,7 @@ final class SessionTable {
                         session -> handleIdleSession(key, session)));
     }
 
-    /** Ends the transaction of {@code refused}. The future is like {@link ActiveRequest#errorBarrier}. */
+    /** Ends the transaction of {@code refused}. The future is like {@link ActiveRequest#getErrorBarrier}. */
     CompletableFuture<Boolean> recordRefusal(SessionKey key, RefusedRequest refused) {
         if (pendingRefusalCount == MAX_PENDING_REFUSALS) {
             return activateSession(key).recordRefusal(refused, false);

@@ -6,14 +6,12 @@ import io.stratagraph.front.server.access.Login;
 import io.stratagraph.front.server.access.Role;
 import io.stratagraph.model.ClusterId;
 import io.stratagraph.model.StratagraphException;
-import io.stratagraph.query.language.Query;
 import io.stratagraph.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -23,9 +21,6 @@ final class StatusEndpoints {
     static final String SERVER_PATH = "/status";
     static final Set<String> SUMMARY_PATHS = Set.of("/pg/statistics/summary", "/propertygraph/statistics/summary");
     private static final int MAX_QUERY_LENGTH = 1_024;
-
-    /** What the status shows of a request. */
-    record RunningQuery(UUID id, String userName, Query query) {}
 
     private StatusEndpoints() {}
 
@@ -112,7 +107,7 @@ final class StatusEndpoints {
     private static List<ObjectNode> visitQueries(ServerLane lane, Predicate<RunningQuery> filter, boolean cancels) {
         List<ObjectNode> descriptions = new ArrayList<>();
         for (ActiveRequest request : lane.dispatcher().listRequests()) {
-            RunningQuery query = request.runningQuery;
+            RunningQuery query = request.getRunningQuery();
             if (query == null || !filter.test(query)) {
                 continue;
             }

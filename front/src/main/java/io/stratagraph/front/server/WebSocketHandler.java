@@ -72,14 +72,14 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
 
     private WebSocketHandler(ClientConnection connection, SaslGate gate, String userAgent) {
         this.driver = DriverProfile.fromUserAgent(userAgent, true);
-        this.responseGate = driver.language() == DriverProfile.Language.PYTHON && DriverProfile.namesDriver(userAgent)
+        this.responseGate = driver.ignoresResponseId() && DriverProfile.namesDriver(userAgent)
                 ? new PythonResponseGate(connection)
                 : null;
         this.connection = connection;
         this.gate = gate;
     }
 
-    /** Completes the handshake and replaces the HTTP handlers of {@code context}. */
+    /** Completes the handshake and replaces the handler of {@code context}. */
     static void upgrade(
             ChannelHandlerContext context, FullHttpRequest request, ClientConnection connection, SaslGate gate) {
         WebSocketHandler handler =
@@ -98,8 +98,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
         connection.markWebSocket();
         context.pipeline()
                 .addLast(new FrameBatcher(), new WebSocketFrameAggregator(MAX_FRAME_BYTES), handler)
-                .remove(context.handler())
-                .remove(HttpRequestReader.class);
+                .remove(context.handler());
         if (gate.getLogin() == null) {
             String decoderName =
                     context.pipeline().context(RequestFrameDecoder.class).name();
@@ -212,6 +211,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
         connection
                 .getLane()
                 .dispatcher()
+                .getSessions()
                 .refuseUndecoded(
                         connection,
                         Objects.requireNonNull(gate.getLogin()),
@@ -234,8 +234,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
                 request.isOperation(GraphOp.TX_COMMIT) || request.operation().equals(Tokens.OPS_CLOSE);
         FrameResponder responder =
                 new FrameResponder(format, request.id(), bytecode, text, bypassesGate ? UNGATED : requestNumber);
-        responder.sendsUnreadableError =
-                driver.language() == DriverProfile.Language.PYTHON && request.isOperation(GraphOp.TX_COMMIT);
+        responder.sendsUnreadableError = driver.ignoresCommitResponse() && request.isOperation(GraphOp.TX_COMMIT);
         Login login = Objects.requireNonNull(gate.getLogin());
         if (!login.isValid()) {
             // The Java driver cannot respond to a second challenge, but it authenticates again on a new connection.

@@ -59,9 +59,24 @@ public record DriverProfile(Language language, boolean readsOffsetDateTime) {
         return STOCK_USER_AGENT.matcher(userAgent).find();
     }
 
-    /** Returns whether this may be the Python driver, whose {@code tx.commit()} does not read the response. */
+    /** Returns whether the driver sends a {@code close} after the commit or rollback of a session. */
+    public boolean closesSessions() {
+        return language != Language.DOTNET;
+    }
+
+    /** Returns whether a request ends at the next final message, whatever its id. */
+    public boolean ignoresResponseId() {
+        return language == Language.PYTHON;
+    }
+
+    /** Returns whether {@code tx.commit()} does not read the response. */
+    public boolean ignoresCommitResponse() {
+        return language == Language.PYTHON;
+    }
+
+    /** Like {@link #ignoresCommitResponse}, but also true of an unidentified driver. */
     public boolean mayIgnoreCommitResponse() {
-        return language == Language.PYTHON || language == Language.UNKNOWN;
+        return ignoresCommitResponse() || language == Language.UNKNOWN;
     }
 
     /** Returns whether the driver reads a 64-bit integer as a double, and {@code value} has over 53 bits. */
