@@ -1,8 +1,8 @@
 package io.stratagraph.cli;
 
 import io.stratagraph.cli.options.OutputOptions;
+import io.stratagraph.front.operation.Role;
 import io.stratagraph.front.server.access.PasswordHash;
-import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.server.access.UserFile;
 import io.stratagraph.front.server.access.UserFile.User;
 import io.stratagraph.model.CommandException;

@@ -2,8 +2,8 @@ package io.stratagraph.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stratagraph.front.operation.Role;
 import io.stratagraph.front.server.access.PasswordHash;
-import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.server.access.UserFile;
 import io.stratagraph.front.server.access.UserFile.User;
 import java.io.ByteArrayInputStream;

@@ -2,11 +2,11 @@ package io.stratagraph.front;
 
 import io.micrometer.core.instrument.Gauge;
 import io.stratagraph.front.admin.schema.IndexUpgrader;
-import io.stratagraph.front.server.AdminOperation;
+import io.stratagraph.front.operation.AdminOperation;
 import io.stratagraph.front.server.GremlinServer;
-import io.stratagraph.front.server.RequestDispatcher;
-import io.stratagraph.front.server.ServerLane;
 import io.stratagraph.front.server.ServerOptions;
+import io.stratagraph.front.server.lane.RequestDispatcher;
+import io.stratagraph.front.server.lane.ServerLane;
 import io.stratagraph.protocol.admin.AdminMethod;
 import io.stratagraph.protocol.admin.Json;
 import io.stratagraph.protocol.cluster.ClusterView;

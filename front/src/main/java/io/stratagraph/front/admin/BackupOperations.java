@@ -1,7 +1,7 @@
 package io.stratagraph.front.admin;
 
-import io.stratagraph.front.server.AdminOperation;
-import io.stratagraph.front.server.access.Role;
+import io.stratagraph.front.operation.AdminOperation;
+import io.stratagraph.front.operation.Role;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.Schema;

@@ -1,8 +1,8 @@
 package io.stratagraph.front.admin;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import io.stratagraph.front.server.AdminOperation;
-import io.stratagraph.front.server.access.Role;
+import io.stratagraph.front.operation.AdminOperation;
+import io.stratagraph.front.operation.Role;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.admin.AdminMethod;
 import io.stratagraph.protocol.admin.Json;

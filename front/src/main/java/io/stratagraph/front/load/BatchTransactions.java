@@ -1,6 +1,6 @@
 package io.stratagraph.front.load;
 
-import io.stratagraph.front.server.MemoryCharges;
+import io.stratagraph.front.memory.MemoryCharges;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.transaction.GraphTransaction;
 import io.stratagraph.transaction.TransactionManager;

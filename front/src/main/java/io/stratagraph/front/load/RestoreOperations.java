@@ -1,7 +1,7 @@
 package io.stratagraph.front.load;
 
-import io.stratagraph.front.server.AdminOperation;
-import io.stratagraph.front.server.access.Role;
+import io.stratagraph.front.operation.AdminOperation;
+import io.stratagraph.front.operation.Role;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.protocol.backup.RestoreBatch;

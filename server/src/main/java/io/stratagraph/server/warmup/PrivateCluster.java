@@ -1,11 +1,11 @@
 package io.stratagraph.server.warmup;
 
 import io.stratagraph.front.FrontServer;
+import io.stratagraph.front.operation.Role;
 import io.stratagraph.front.server.ServerOptions;
 import io.stratagraph.front.server.access.AccessOptions;
 import io.stratagraph.front.server.access.Credentials;
 import io.stratagraph.front.server.access.PasswordHash;
-import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.server.access.UserFile;
 import io.stratagraph.index.IndexNode;
 import io.stratagraph.model.ErrorCode;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.cli.cluster.LocalCluster;
+import io.stratagraph.front.operation.Role;
 import io.stratagraph.front.server.access.PasswordHash;
-import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.server.access.UserFile;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.server.local.ClusterFile;

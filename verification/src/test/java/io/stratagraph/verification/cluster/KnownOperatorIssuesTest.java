@@ -2,10 +2,10 @@ package io.stratagraph.verification.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stratagraph.front.operation.Role;
 import io.stratagraph.front.server.access.Authenticator;
 import io.stratagraph.front.server.access.Credentials;
 import io.stratagraph.front.server.access.PasswordHash;
-import io.stratagraph.front.server.access.Role;
 import io.stratagraph.front.server.access.UserFile;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.front.admin.ClusterOperations;
 import io.stratagraph.front.admin.schema.SchemaStore;
-import io.stratagraph.front.server.AdminOperation;
+import io.stratagraph.front.operation.AdminOperation;
 import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.schema.EdgeOrder;

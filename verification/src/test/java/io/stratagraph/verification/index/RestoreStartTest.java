@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.front.load.RestoreOperations;
-import io.stratagraph.front.server.AdminOperation;
+import io.stratagraph.front.operation.AdminOperation;
 import io.stratagraph.protocol.backup.RestoreBatch;
 import io.stratagraph.transaction.RestoreMarker;
 import java.nio.charset.StandardCharsets;

@@ -1,8 +1,8 @@
 package io.stratagraph.front.admin.schema;
 
 import io.stratagraph.front.admin.JsonOperation;
-import io.stratagraph.front.server.AdminOperation;
-import io.stratagraph.front.server.access.Role;
+import io.stratagraph.front.operation.AdminOperation;
+import io.stratagraph.front.operation.Role;
 import io.stratagraph.protocol.admin.AdminProtocol;
 import io.stratagraph.protocol.admin.SchemaReport;
 import io.stratagraph.protocol.cluster.ClusterView;

@@ -1,5 +1,6 @@
 package io.stratagraph.front.server.access;
 
+import io.stratagraph.front.operation.Role;
 import java.util.function.BooleanSupplier;
 
 /**

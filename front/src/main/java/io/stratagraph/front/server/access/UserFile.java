@@ -1,5 +1,6 @@
 package io.stratagraph.front.server.access;
 
+import io.stratagraph.front.operation.Role;
 import io.stratagraph.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

@@ -3,6 +3,7 @@ package io.stratagraph.front.server.access;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stratagraph.front.operation.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,0 +1,152 @@
+package io.stratagraph.front.server.scheduling;
+
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether a lane starts another request. Performs no I/O.
+ *
+ * <p>Overload is a queue delay that stays above its target for a whole window, so a burst or one pause
+ * refuses nothing. Each such window lowers the limit on requests in progress, in proportion to the excess delay, and each
+ * other window raises it. While it sheds, the mean delay of a window counts. Unlike a rate, that limit admits a request whenever one ends, so the bottleneck stays busy. See
+ * journal/decisions/front-admission.md.
+ */
+public final class AdmissionControl {
+    private static final Logger LOG = LoggerFactory.getLogger(AdmissionControl.class);
+
+    /**
+     * The target delay is this share of a request's usual duration, within the bounds below. In a large cluster, work arrives in
+     * frames many milliseconds apart, so a lane has some delay well before it is saturated.
+     */
+    private static final double TARGET_DELAY_SHARE = 0.25;
+
+    private static final long MIN_TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long MAX_TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+    private static final int TARGET_SMOOTHING_WINDOW_COUNT = 32;
+
+    static final int MIN_LIMIT = 128;
+    public static final int MAX_LIMIT = 32_768;
+
+    /**
+     * Only {@link #SEVERE_DELAY_NANOS} takes the limit below this. A cold or noisy node has some delay at any load, and a lower
+     * limit would just leave it idle.
+     */
+    static final int BACKLOG_COUNT = 1_024;
+
+    private static final long SEVERE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
+
+    /** So many requests mean a queue that reports no delay, such as that of a log or an index node. */
+    static final int HIDDEN_QUEUE_COUNT = 8_192;
+
+    /** A lane's first requests run while the JVM compiles, and it catches up afterwards, so they may form a longer backlog. */
+    static final int COLD_REQUEST_COUNT = 100_000;
+
+    private static final int COLD_BACKLOG_COUNT = 4_096;
+
+    private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final int MIN_WINDOW_SAMPLE_COUNT = 3;
+
+    /** Shedding ends after this long without overload or a refusal. */
+    private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final double MAX_DECREASE_FRACTION = 0.4;
+    private static final double INCREASE_FRACTION = 0.1;
+
+    /** Determines the share of the limit up to which a request is admitted. */
+    public enum Priority {
+        /** A large request, or a read that runs on TinkerPop's steps. */
+        HEAVY(0.5),
+        READ(0.9),
+        WRITE(1);
+
+        private final double limitShare;
+
+        Priority(double limitShare) {
+            this.limitShare = limitShare;
+        }
+    }
+
+    /** {@code MIN_LIMIT <= limit <= MAX_LIMIT}, and below the latter only while shedding. */
+    private int limit = MAX_LIMIT;
+
+    private long targetDelayNanos = MIN_TARGET_DELAY_NANOS;
+    private long admittedCount;
+    private long windowStartAdmittedCount;
+    private long lastOverloadNanos;
+    private long windowStartNanos;
+    private int sampleCount;
+    private long minDelayNanos;
+    private long delaySumNanos;
+
+    /** Counts a request that has passed all of its checks. */
+    public void recordAdmission() {
+        admittedCount++;
+    }
+
+    /** Returns whether {@link #tryAdmit} may refuse a read. */
+    public boolean isNearLimit(int requestCount) {
+        return requestCount >= limit * Priority.READ.limitShare;
+    }
+
+    /** {@code requestCount} leaves out stalled and background requests, so that they keep no other request out. */
+    public boolean tryAdmit(long nowNanos, int requestCount, Priority priority) {
+        if (limit < MAX_LIMIT && nowNanos - lastOverloadNanos > RECOVERY_NANOS) {
+            LOG.info("The overload has ended");
+            limit = MAX_LIMIT;
+        }
+        if (requestCount < limit * priority.limitShare) {
+            return true;
+        }
+        lastOverloadNanos = nowNanos;
+        return false;
+    }
+
+    /** Records one sample of the queue delay, on the lane or in storage, at {@code requestCount} requests in progress. */
+    public void recordDelay(long nowNanos, long measuredDelayNanos, int requestCount) {
+        boolean toleratesDelay = admittedCount < COLD_REQUEST_COUNT && requestCount <= COLD_BACKLOG_COUNT;
+        long delayNanos = Math.max(
+                toleratesDelay ? 0 : measuredDelayNanos, requestCount > HIDDEN_QUEUE_COUNT ? SEVERE_DELAY_NANOS : 0);
+        if (sampleCount++ == 0) {
+            windowStartNanos = nowNanos;
+            windowStartAdmittedCount = admittedCount;
+            minDelayNanos = delayNanos;
+            delaySumNanos = 0;
+        }
+        delaySumNanos += delayNanos;
+        minDelayNanos = Math.min(minDelayNanos, delayNanos);
+        if (sampleCount < MIN_WINDOW_SAMPLE_COUNT || nowNanos - windowStartNanos < WINDOW_NANOS) {
+            return;
+        }
+        // A backlog moves between the lane and storage in waves, so each of its queues is empty at times.
+        long windowDelayNanos = limit < MAX_LIMIT ? delaySumNanos / sampleCount : minDelayNanos;
+        sampleCount = 0;
+        int currentCount = limit < MAX_LIMIT ? limit : requestCount;
+        long allowedDelayNanos = currentCount > BACKLOG_COUNT ? targetDelayNanos : SEVERE_DELAY_NANOS;
+        if (windowDelayNanos <= allowedDelayNanos || currentCount < MIN_LIMIT) {
+            if (limit == MAX_LIMIT && admittedCount > windowStartAdmittedCount) {
+                // By Little's law, this is the mean duration of a request.
+                updateTargetDelay(
+                        requestCount * (nowNanos - windowStartNanos) / (admittedCount - windowStartAdmittedCount));
+            }
+            limit = (int) Math.min(MAX_LIMIT, limit * (1 + INCREASE_FRACTION));
+            return;
+        }
+        if (limit == MAX_LIMIT) {
+            LOG.warn(
+                    "Shedding load: queueDelayMillis={} with requestCount={}",
+                    TimeUnit.NANOSECONDS.toMillis(windowDelayNanos),
+                    requestCount);
+        }
+        double excessFraction = 1 - (double) allowedDelayNanos / windowDelayNanos;
+        int minLimit = windowDelayNanos > SEVERE_DELAY_NANOS ? MIN_LIMIT : BACKLOG_COUNT;
+        limit = Math.clamp((long) (currentCount * (1 - MAX_DECREASE_FRACTION * excessFraction)), minLimit, MAX_LIMIT);
+        lastOverloadNanos = nowNanos;
+    }
+
+    private void updateTargetDelay(long durationNanos) {
+        long sampleNanos =
+                Math.clamp((long) (TARGET_DELAY_SHARE * durationNanos), MIN_TARGET_DELAY_NANOS, MAX_TARGET_DELAY_NANOS);
+        targetDelayNanos += (sampleNanos - targetDelayNanos) / TARGET_SMOOTHING_WINDOW_COUNT;
+    }
+}

@@ -1,0 +1,2 @@
+/** Sessions and their {@code g.tx()} transactions. */
+package io.stratagraph.front.server.session;

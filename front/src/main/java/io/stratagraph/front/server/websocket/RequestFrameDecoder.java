@@ -1,0 +1,112 @@
+package io.stratagraph.front.server.websocket;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.buffer.UnpooledHeapByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
+import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/**
+ * Unmasks each small binary frame that has arrived whole into a heap array, from which the request is decoded without a
+ * further copy. Netty's decoder, which takes a pooled buffer per frame, reads all other frames and reports violations.
+ */
+final class RequestFrameDecoder extends WebSocket13FrameDecoder {
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final int MASKED = 0x80;
+
+    /** That of one read from the socket. */
+    private static final int MAX_IDLE_CAPACITY = 64 << 10;
+
+    /** The first two bytes and a 16-bit length, or those two and half of the masking key. */
+    private static final int PREFIX_BYTES = 4;
+
+    /** Whether Netty's decoder is within a frame, or has seen the end of the connection. */
+    private boolean isDelegating;
+
+    private boolean isWithinFragmentedMessage;
+
+    private final LongConsumer bufferListener;
+
+    /** The bytes of the current message that the aggregator holds. */
+    private long fragmentBytes;
+
+    /** {@code bufferListener} learns how many bytes of an incomplete message the connection holds. */
+    RequestFrameDecoder(WebSocketDecoderConfig config, LongConsumer bufferListener) {
+        super(config);
+        this.bufferListener = bufferListener;
+    }
+
+    /** Netty keeps its input buffer at its largest capacity until it is empty, so the rest of a mostly read one is moved. */
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+        super.channelRead(context, message);
+        ByteBuf buffer = internalBuffer();
+        if (buffer.isReadable() && buffer.capacity() > Math.max(MAX_IDLE_CAPACITY, 2L * buffer.readableBytes())) {
+            super.channelRead(
+                    context, context.alloc().buffer(buffer.readableBytes()).writeBytes(buffer));
+        }
+    }
+
+    @Override
+    protected void handlerRemoved0(ChannelHandlerContext context) {
+        bufferListener.accept(0);
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) throws Exception {
+        if (!isDelegating && !isWithinFragmentedMessage && tryDecodeSmallFrame(input, output)) {
+            return;
+        }
+        isDelegating = true;
+        super.decode(context, input, output);
+        if (!output.isEmpty() && output.getLast() instanceof WebSocketFrame frame) {
+            isDelegating = frame instanceof CloseWebSocketFrame;
+            if (!(frame instanceof PingWebSocketFrame || frame instanceof PongWebSocketFrame)) {
+                isWithinFragmentedMessage = !frame.isFinalFragment();
+                fragmentBytes = isWithinFragmentedMessage
+                        ? fragmentBytes + frame.content().readableBytes()
+                        : 0;
+            }
+        }
+        bufferListener.accept(fragmentBytes + (output.isEmpty() ? input.readableBytes() : 0));
+    }
+
+    private static boolean tryDecodeSmallFrame(ByteBuf input, List<Object> output) {
+        if (input.readableBytes() < PREFIX_BYTES) {
+            return false;
+        }
+        int prefix = input.getInt(input.readerIndex());
+        int lengthByte = ((prefix >>> 16) & 0xFF) - MASKED;
+        boolean isExtended = lengthByte == FrameBatcher.EXTENDED_LENGTH;
+        int length = isExtended ? prefix & 0xFFFF : lengthByte;
+        int keyOffset = isExtended ? PREFIX_BYTES : Short.BYTES;
+        if (prefix >>> 24 != FrameBatcher.FINAL_BINARY_FRAME
+                || length < 0
+                || isExtended != (length >= FrameBatcher.EXTENDED_LENGTH)
+                || input.readableBytes() < keyOffset + Integer.BYTES + length) {
+            return false;
+        }
+        long key = input.skipBytes(keyOffset).readUnsignedInt();
+        long mask = key << Integer.SIZE | key;
+        int paddedLength = Math.ceilDiv(length, Long.BYTES) * Long.BYTES;
+        ByteBuf payload = new UnpooledHeapByteBuf(UnpooledByteBufAllocator.DEFAULT, paddedLength, paddedLength);
+        byte[] bytes = payload.array();
+        input.readBytes(bytes, 0, length);
+        for (int offset = 0; offset < length; offset += Long.BYTES) {
+            LONG.set(bytes, offset, (long) LONG.get(bytes, offset) ^ mask);
+        }
+        output.add(new BinaryWebSocketFrame(payload.writerIndex(length)));
+        return true;
+    }
+}

@@ -1,0 +1,367 @@
+package io.stratagraph.front.server.websocket;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
+import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
+import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import io.stratagraph.front.server.access.Login;
+import io.stratagraph.front.server.lane.BufferAccount;
+import io.stratagraph.front.server.lane.ClientConnection;
+import io.stratagraph.front.server.lane.MessageHeader;
+import io.stratagraph.front.server.lane.RequestDispatcher;
+import io.stratagraph.front.server.request.ClientError;
+import io.stratagraph.front.server.request.RequestCompiler;
+import io.stratagraph.front.server.request.Responder;
+import io.stratagraph.front.server.wire.DriverArgumentCheck;
+import io.stratagraph.front.server.wire.DriverProfile;
+import io.stratagraph.front.server.wire.GraphSonFormat;
+import io.stratagraph.front.server.wire.PingMessages;
+import io.stratagraph.front.server.wire.RequestHeader;
+import io.stratagraph.front.server.wire.WireFormat;
+import io.stratagraph.front.server.wire.WireRequest;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.query.language.QueryLimits;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import org.apache.tinkerpop.gremlin.process.traversal.GraphOp;
+import org.apache.tinkerpop.gremlin.util.Tokens;
+import org.apache.tinkerpop.gremlin.util.message.ResponseStatusCode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the Gremlin Server protocol on one WebSocket. Requests run concurrently, and reading pauses while the client
+ * does not take its responses. Compression is declined: it costs more CPU than a typical request.
+ */
+public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
+    /**
+     * A message past the request limit but within this one is refused by its id. A larger one closes the connection.
+     */
+    private static final int MAX_FRAME_BYTES = 2 * QueryLimits.MAX_REQUEST_BYTES;
+
+    private static final UUID UNKNOWN_REQUEST_ID = new UUID(0, 0);
+    private static final ClientError TRUNCATED = ClientError.of(
+            StratagraphException.retryable(
+                    "the request was too large to keep until its connection had authenticated; send it again, or send a small request first"));
+
+    /** The request number of a message whose response is written directly, and not through {@code responseGate}. */
+    private static final long UNGATED = 0;
+
+    private final ClientConnection connection;
+    private final SaslGate gate;
+    private final DriverProfile driver;
+
+    /** Null unless the client is TinkerPop's Python driver. Other Python clients send concurrent requests. */
+    private final @Nullable PythonResponseGate responseGate;
+
+    /** Whether a part of the next frame was read, first at {@code incompleteSinceNanos}. */
+    private boolean hasIncompleteInput;
+
+    private long incompleteSinceNanos;
+
+    private WebSocketHandler(ClientConnection connection, SaslGate gate, String userAgent) {
+        this.driver = DriverProfile.fromUserAgent(userAgent, true);
+        this.responseGate = driver.ignoresResponseId() && DriverProfile.namesDriver(userAgent)
+                ? new PythonResponseGate(connection)
+                : null;
+        this.connection = connection;
+        this.gate = gate;
+    }
+
+    /** Completes the handshake and replaces the handler of {@code context}. */
+    public static void upgrade(
+            ChannelHandlerContext context, FullHttpRequest request, ClientConnection connection, SaslGate gate) {
+        WebSocketHandler handler =
+                new WebSocketHandler(connection, gate, request.headers().get(HttpHeaderNames.USER_AGENT, ""));
+        BufferAccount input =
+                new BufferAccount(connection.getLane().memory(), () -> connection.abort(BufferAccount.REFUSAL));
+        try {
+            new Handshaker(request.uri(), byteCount -> {
+                        handler.recordIncompleteInput(byteCount);
+                        input.setByteCount(byteCount);
+                    })
+                    .handshake(context.channel(), request);
+        } catch (WebSocketHandshakeException e) {
+            throw StratagraphException.invalidRequest("invalid WebSocket handshake: " + e.getMessage());
+        }
+        connection.markWebSocket();
+        context.pipeline()
+                .addLast(new FrameBatcher(), new WebSocketFrameAggregator(MAX_FRAME_BYTES), handler)
+                .remove(context.handler());
+        if (gate.getLogin() == null) {
+            String decoderName =
+                    context.pipeline().context(RequestFrameDecoder.class).name();
+            context.pipeline().addBefore(decoderName, null, gate.getLimiter());
+        }
+    }
+
+    private void recordIncompleteInput(long byteCount) {
+        if (byteCount > 0 && !hasIncompleteInput) {
+            hasIncompleteInput = true;
+            incompleteSinceNanos = connection.getLane().loop().getNanos();
+        }
+    }
+
+    /** Returns the number in {@code responseGate} of the request that was just read. */
+    private long startRequest() {
+        if (responseGate == null) {
+            return UNGATED;
+        }
+        return responseGate.startRequest(
+                hasIncompleteInput
+                        ? incompleteSinceNanos
+                        : connection.getLane().loop().getNanos());
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+        switch (frame) {
+            case BinaryWebSocketFrame _ -> handleMessage(context, frame.content(), false);
+            case TextWebSocketFrame _ -> handleMessage(context, frame.content(), true);
+            case PingWebSocketFrame _ ->
+                connection.write(new PongWebSocketFrame(frame.content().retain()));
+            case PongWebSocketFrame _ when responseGate != null -> responseGate.handlePong(frame.content());
+            case CloseWebSocketFrame _ ->
+                connection.writeAndTrack(frame.retain()).thenRun(connection::close);
+            default -> {}
+        }
+        hasIncompleteInput = false;
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (responseGate != null) {
+            responseGate.discardHeldFrame();
+        }
+        context.fireChannelInactive();
+    }
+
+    private void handleMessage(ChannelHandlerContext context, ByteBuf message, boolean text) {
+        if (connection.hasSentClose()) {
+            // No response can follow the close, and the client takes a request without one as not run.
+            return;
+        }
+        WireFormat format = MessageHeader.isPresent(message) ? MessageHeader.readFormat(message) : GraphSonFormat.TYPED;
+        if (format == null) {
+            closeWithStatus(context, WebSocketCloseStatus.INVALID_MESSAGE_TYPE, "use GraphBinary 1 or GraphSON 3");
+            return;
+        }
+        if (gate.getLogin() == null || gate.getLimiter().isMessageTruncated()) {
+            handleBeforeLogin(context, format, message, text);
+        } else {
+            dispatchMessage(context, format, message, text, startRequest());
+        }
+    }
+
+    /** Decodes only the header of {@code message}, which suffices to respond to it or to verify a password. */
+    private void handleBeforeLogin(ChannelHandlerContext context, WireFormat format, ByteBuf message, boolean text) {
+        RequestHeader header = format.decodeHeader(message);
+        boolean isSaslResponse = header.operation().equals(Tokens.OPS_AUTHENTICATION);
+        long requestNumber = isSaslResponse ? UNGATED : startRequest();
+        Responder responder = new FrameResponder(
+                format, Objects.requireNonNullElse(header.id(), UNKNOWN_REQUEST_ID), false, text, requestNumber);
+        if (isSaslResponse) {
+            gate.verifyResponse(header.saslResponse(), responder);
+            return;
+        }
+        ByteBuf copy = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(message));
+        if (gate.getLimiter().isMessageTruncated()) {
+            gate.holdRequest(responder, () -> refuseMessage(format, copy, text, requestNumber, TRUNCATED));
+        } else {
+            gate.holdRequest(responder, () -> dispatchMessage(context, format, copy, text, requestNumber));
+        }
+    }
+
+    private void dispatchMessage(
+            ChannelHandlerContext context, WireFormat format, ByteBuf message, boolean text, long requestNumber) {
+        UUID refusedId = connection.getLane().dispatcher().refuseBeforeDecoding(connection, format, message);
+        if (refusedId != null) {
+            new FrameResponder(format, refusedId, false, text, requestNumber).sendError(RequestDispatcher.OVERLOADED);
+            return;
+        }
+        connection
+                .getIntake()
+                .addMessage(
+                        message,
+                        () -> DriverArgumentCheck.checkRequest(format.decodeRequest(message), format, driver),
+                        request -> dispatchRequest(context, format, request, text, requestNumber),
+                        failure -> {
+                            if (failure instanceof StratagraphException) {
+                                refuseMessage(format, message, text, requestNumber, ClientError.of(failure));
+                            } else {
+                                exceptionCaught(context, failure);
+                            }
+                        });
+    }
+
+    private void refuseMessage(
+            WireFormat format, ByteBuf message, boolean text, long requestNumber, ClientError error) {
+        UUID requestId = Objects.requireNonNullElse(format.decodeHeader(message).id(), UNKNOWN_REQUEST_ID);
+        connection
+                .getLane()
+                .dispatcher()
+                .getSessions()
+                .refuseUndecoded(
+                        connection,
+                        Objects.requireNonNull(gate.getLogin()),
+                        format,
+                        message,
+                        error,
+                        new FrameResponder(format, requestId, false, text, requestNumber)::sendError);
+    }
+
+    private void dispatchRequest(
+            ChannelHandlerContext context,
+            WireFormat format,
+            RequestCompiler compiler,
+            boolean text,
+            long requestNumber) {
+        WireRequest request = compiler.getMessage();
+        boolean bytecode = request.operation().equals(Tokens.OPS_BYTECODE);
+        // CommitFailureGuard relies on the driver reading these responses late.
+        boolean bypassesGate =
+                request.isOperation(GraphOp.TX_COMMIT) || request.operation().equals(Tokens.OPS_CLOSE);
+        FrameResponder responder =
+                new FrameResponder(format, request.id(), bytecode, text, bypassesGate ? UNGATED : requestNumber);
+        responder.sendsUnreadableError = driver.ignoresCommitResponse() && request.isOperation(GraphOp.TX_COMMIT);
+        Login login = Objects.requireNonNull(gate.getLogin());
+        if (!login.isValid()) {
+            // The Java driver cannot respond to a second challenge, but it authenticates again on a new connection.
+            responder.sendError(ClientError.UNAUTHENTICATED);
+            closeWithStatus(context, WebSocketCloseStatus.POLICY_VIOLATION, "the user was changed or removed");
+        } else {
+            connection.getLane().dispatcher().dispatch(connection, login, compiler, responder);
+        }
+    }
+
+    private static void closeWithStatus(ChannelHandlerContext context, WebSocketCloseStatus status, String detail) {
+        String reason = StratagraphException.invalidRequest(detail).getMessage();
+        context.writeAndFlush(new CloseWebSocketFrame(status, reason)).addListener(ChannelFutureListener.CLOSE);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof TooLongFrameException) {
+            closeWithStatus(
+                    context,
+                    WebSocketCloseStatus.MESSAGE_TOO_BIG,
+                    "the limit is " + QueryLimits.MAX_REQUEST_BYTES + " bytes");
+        } else {
+            context.close();
+        }
+    }
+
+    private static final class Handshaker extends WebSocketServerHandshaker13 {
+        private final LongConsumer bufferListener;
+
+        Handshaker(String uri, LongConsumer bufferListener) {
+            super(uri, null, false, MAX_FRAME_BYTES);
+            this.bufferListener = bufferListener;
+        }
+
+        @Override
+        protected WebSocketFrameDecoder newWebsocketDecoder() {
+            return new RequestFrameDecoder(decoderConfig(), bufferListener);
+        }
+    }
+
+    private final class FrameResponder extends Responder {
+        private final WireFormat format;
+        private final boolean text;
+        private final long requestNumber;
+
+        /** Set for a commit of the Python driver; see {@code CommitFailureGuard}. */
+        private boolean sendsUnreadableError;
+
+        FrameResponder(WireFormat format, UUID requestId, boolean asTraversers, boolean text, long requestNumber) {
+            super(format, driver, requestId, asTraversers);
+            this.format = format;
+            this.requestNumber = requestNumber;
+            this.text = text && format instanceof GraphSonFormat;
+        }
+
+        @Override
+        public boolean isStreaming() {
+            return true;
+        }
+
+        @Override
+        public CompletableFuture<Void> awaitCapacity() {
+            return connection.getBacklog().awaitCapacity();
+        }
+
+        @Override
+        public void send(ByteBuf message) {
+            if (responseGate == null || requestNumber == UNGATED) {
+                connection.write(createFrame(message));
+            } else {
+                responseGate.sendPartial(requestNumber, createFrame(message));
+            }
+        }
+
+        @Override
+        public void sendFinal(ByteBuf message) {
+            endResponse(message, ResponseStatusCode.NO_CONTENT, "");
+        }
+
+        @Override
+        public void sendError(ClientError error) {
+            endResponse(
+                    sendsUnreadableError ? encodeUnreadable(error) : encodeError(error),
+                    error.status(),
+                    error.message());
+        }
+
+        /** {@code status} and {@code statusText} are what remains of {@code message} without its results. */
+        private void endResponse(ByteBuf message, ResponseStatusCode status, String statusText) {
+            if (responseGate == null || requestNumber == UNGATED) {
+                connection.write(createFrame(message));
+                return;
+            }
+            responseGate.sendFinal(requestNumber, new PythonResponseGate.FinalMessage() {
+                private ByteBuf remainder = message;
+
+                @Override
+                public boolean trySendResultsAhead() {
+                    if (status.isSuccess()) {
+                        send(PingMessages.tryMarkPartial(format, message) ? message : encodeResults(List.of(), false));
+                        remainder = encodeStatus(status);
+                    }
+                    return status.isSuccess();
+                }
+
+                @Override
+                public byte[] encodePingPayload() {
+                    return PingMessages.encodeStatus(format, getRequestId(), status, statusText);
+                }
+
+                @Override
+                public WebSocketFrame createFrame() {
+                    return FrameResponder.this.createFrame(remainder);
+                }
+            });
+        }
+
+        private WebSocketFrame createFrame(ByteBuf message) {
+            return text ? new TextWebSocketFrame(message) : new BinaryWebSocketFrame(message);
+        }
+    }
+}

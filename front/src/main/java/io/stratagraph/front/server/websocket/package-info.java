@@ -1,0 +1,2 @@
+/** The Gremlin Server protocol over a WebSocket. */
+package io.stratagraph.front.server.websocket;

@@ -1,0 +1,156 @@
+package io.stratagraph.front.server.scheduling;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.front.server.request.RequestTable;
+import io.stratagraph.front.server.scheduling.AdmissionControl.Priority;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Queue;
+import java.util.Random;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Random arrivals at one first-in, first-out bottleneck, after which each request spends a fixed time in the network. */
+class AdmissionControlTest {
+    private static final long MILLISECOND = 1_000_000;
+
+    private AdmissionControl admission = new AdmissionControl();
+    private final Random random = new Random(1);
+    private final Queue<Long> arrivalTimes = new ArrayDeque<>();
+    private final Queue<Long> completionTimes = new ArrayDeque<>();
+    private final int[] refusalCounts = new int[Priority.values().length];
+    private long nowNanos;
+    private long completionCount;
+    private long noiseNanos;
+    private LongPredicate reportsDelayAt = _ -> true;
+
+    @BeforeEach
+    void endColdPhase() {
+        IntStream.range(0, AdmissionControl.COLD_REQUEST_COUNT).forEach(_ -> admission.recordAdmission());
+    }
+
+    private long getQueueDelayNanos() {
+        return arrivalTimes.isEmpty() ? 0 : nowNanos - arrivalTimes.peek();
+    }
+
+    /** The rates are per millisecond. */
+    private void runLoad(int durationMillis, int offeredRate, int serviceRate, int networkMillis) {
+        for (int millis = 0; millis < durationMillis; millis++, nowNanos += MILLISECOND) {
+            for (int count = random.nextInt(2 * offeredRate + 1); count > 0; count--) {
+                int priority = random.nextInt(refusalCounts.length);
+                if (admission.tryAdmit(
+                        nowNanos, arrivalTimes.size() + completionTimes.size(), Priority.values()[priority])) {
+                    admission.recordAdmission();
+                    arrivalTimes.add(nowNanos);
+                } else {
+                    refusalCounts[priority]++;
+                }
+            }
+            for (int count = 0; count < serviceRate && arrivalTimes.poll() != null; count++) {
+                completionTimes.add(nowNanos + networkMillis * MILLISECOND);
+            }
+            for (; !completionTimes.isEmpty() && completionTimes.peek() <= nowNanos; completionCount++) {
+                completionTimes.remove();
+            }
+            if (nowNanos % RequestTable.TICK_NANOS == 0) {
+                admission.recordDelay(
+                        nowNanos,
+                        reportsDelayAt.test(nowNanos) ? getQueueDelayNanos() + noiseNanos : 0,
+                        arrivalTimes.size() + completionTimes.size());
+            }
+        }
+    }
+
+    @Test
+    void refusesNothingAtAHighRateWithLongRoundTrips() {
+        runLoad(20_000, 25, 30, 100);
+
+        assertThat(refusalCounts).containsOnly(0);
+    }
+
+    @Test
+    void refusesNothingForAShortPauseOrABurst() {
+        runLoad(1_000, 10, 30, 100);
+        runLoad(60, 10, 0, 100);
+        runLoad(1_000, 10, 30, 100);
+        runLoad(10, 150, 30, 100);
+        runLoad(1_000, 10, 30, 100);
+
+        assertThat(refusalCounts).containsOnly(0);
+    }
+
+    @Test
+    void stopsRefusingAfterAnOverloadOnANodeThatAlwaysHasSomeDelay() {
+        noiseNanos = 30 * MILLISECOND;
+        runLoad(3_000, 3, 1, 100);
+        runLoad(4_000, 3, 10, 100);
+        Arrays.fill(refusalCounts, 0);
+
+        runLoad(10_000, 3, 10, 100);
+
+        assertThat(refusalCounts).containsOnly(0);
+    }
+
+    @Test
+    void stopsRefusingAfterAPauseWhereRoundTripsAreLongAndWorkArrivesInBursts() {
+        noiseNanos = 30 * MILLISECOND;
+        reportsDelayAt = nanos -> nanos / RequestTable.TICK_NANOS % 2 == 0 || arrivalTimes.size() > 100;
+        runLoad(10_000, 8, 11, 130);
+        runLoad(300, 8, 0, 130);
+        runLoad(4_000, 8, 11, 130);
+        Arrays.fill(refusalCounts, 0);
+
+        runLoad(10_000, 8, 11, 130);
+
+        assertThat(refusalCounts).containsOnly(0);
+    }
+
+    @Test
+    void boundsAQueueThatReportsNoDelay() {
+        reportsDelayAt = _ -> false;
+
+        runLoad(10_000, 15, 10, 10);
+
+        assertThat(completionCount).isGreaterThan(95_000);
+        assertThat(arrivalTimes).hasSizeLessThan(AdmissionControl.HIDDEN_QUEUE_COUNT * 5 / 4);
+    }
+
+    @Test
+    void shortensAQueueWhoseDelayIsIntermittent() {
+        reportsDelayAt = nanos -> nanos / RequestTable.TICK_NANOS % 4 != 0;
+        runLoad(10_000, 15, 10, 10);
+        assertThat(completionCount).isGreaterThan(95_000);
+        assertThat(arrivalTimes).hasSizeLessThan(AdmissionControl.BACKLOG_COUNT * 5 / 4);
+    }
+
+    @Test
+    void refusesNothingWhileAColdLaneCatchesUp() {
+        admission = new AdmissionControl();
+
+        runLoad(3_000, 3, 2, 10);
+        runLoad(3_000, 3, 10, 10);
+
+        assertThat(refusalCounts).containsOnly(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"15, 10, 2", "15, 10, 100", "100, 10, 20", "40, 25, 100", "3, 2, 10"})
+    void completesNearThePeakUnderOverloadAndRecovers(int offeredRate, int serviceRate, int networkMillis) {
+        runLoad(20_000, offeredRate, serviceRate, networkMillis);
+
+        assertThat(completionCount).isGreaterThan(20_000L * serviceRate * 85 / 100);
+        assertThat(getQueueDelayNanos()).isLessThan(100 * MILLISECOND);
+        assertThat(refusalCounts).isSortedAccordingTo(Comparator.reverseOrder());
+
+        runLoad(1_000, serviceRate / 2, serviceRate, networkMillis);
+        Arrays.fill(refusalCounts, 0);
+        runLoad(5_000, serviceRate / 2, serviceRate, networkMillis);
+        assertThat(refusalCounts).containsOnly(0);
+    }
+}
