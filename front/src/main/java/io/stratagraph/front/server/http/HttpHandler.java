@@ -16,6 +16,7 @@ import io.stratagraph.front.operation.AdminOperation;
 import io.stratagraph.front.operation.Role;
 import io.stratagraph.front.server.access.ConnectionAuthenticator;
 import io.stratagraph.front.server.access.Login;
+import io.stratagraph.front.server.driver.DriverProfile;
 import io.stratagraph.front.server.lane.ClientConnection;
 import io.stratagraph.front.server.lane.CommitFailureGuard;
 import io.stratagraph.front.server.lane.MessageHeader;
@@ -25,8 +26,6 @@ import io.stratagraph.front.server.request.Responder;
 import io.stratagraph.front.server.websocket.SaslGate;
 import io.stratagraph.front.server.websocket.UnauthenticatedFrameLimiter;
 import io.stratagraph.front.server.websocket.WebSocketHandler;
-import io.stratagraph.front.server.wire.DriverArgumentCheck;
-import io.stratagraph.front.server.wire.DriverProfile;
 import io.stratagraph.front.server.wire.GraphSonFormat;
 import io.stratagraph.front.server.wire.PlanTextFormat;
 import io.stratagraph.front.server.wire.RequestHeader;
@@ -307,8 +306,7 @@ public final class HttpHandler extends ChannelInboundHandlerAdapter {
             checkNoKeyOutsideBody();
             WireFormat messageFormat = HttpRequestReader.findMessageFormat(request);
             if (messageFormat != null) {
-                return DriverArgumentCheck.checkRequest(
-                        messageFormat.decodeRequest(sliceMessage(request.content())), messageFormat, identifyDriver());
+                return messageFormat.decodeRequest(sliceMessage(request.content()), identifyDriver());
             }
             Map<?, ?> arguments = GraphSonFormat.decodeHttpArguments(request.content());
             return new WireRequest(

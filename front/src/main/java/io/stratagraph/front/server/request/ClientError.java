@@ -2,7 +2,7 @@ package io.stratagraph.front.server.request;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.stratagraph.front.operation.Role;
-import io.stratagraph.front.server.wire.DriverProfile;
+import io.stratagraph.front.server.driver.DriverProfile;
 import io.stratagraph.front.server.wire.MalformedRequestException;
 import io.stratagraph.front.server.wire.WireResponse;
 import io.stratagraph.model.ErrorCode;

@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledHeapByteBuf;
-import io.stratagraph.front.server.wire.DriverProfile;
+import io.stratagraph.front.server.driver.DriverProfile;
 import io.stratagraph.front.server.wire.UnreadableValue;
 import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireResponse;

@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import io.stratagraph.front.server.access.Login;
+import io.stratagraph.front.server.driver.DriverProfile;
 import io.stratagraph.front.server.lane.BufferAccount;
 import io.stratagraph.front.server.lane.ClientConnection;
 import io.stratagraph.front.server.lane.MessageHeader;
@@ -28,8 +29,6 @@ import io.stratagraph.front.server.lane.RequestDispatcher;
 import io.stratagraph.front.server.request.ClientError;
 import io.stratagraph.front.server.request.RequestCompiler;
 import io.stratagraph.front.server.request.Responder;
-import io.stratagraph.front.server.wire.DriverArgumentCheck;
-import io.stratagraph.front.server.wire.DriverProfile;
 import io.stratagraph.front.server.wire.GraphSonFormat;
 import io.stratagraph.front.server.wire.PingMessages;
 import io.stratagraph.front.server.wire.RequestHeader;
@@ -201,7 +200,7 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
                 .getIntake()
                 .addMessage(
                         message,
-                        () -> DriverArgumentCheck.checkRequest(format.decodeRequest(message), format, driver),
+                        () -> format.decodeRequest(message, driver),
                         request -> dispatchRequest(context, format, request, text, requestNumber),
                         failure -> {
                             if (failure instanceof StratagraphException) {

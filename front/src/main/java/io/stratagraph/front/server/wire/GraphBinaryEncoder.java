@@ -1,13 +1,14 @@
 package io.stratagraph.front.server.wire;
 
 import io.netty.buffer.ByteBuf;
+import io.stratagraph.front.server.driver.DriverProfile;
+import io.stratagraph.front.server.driver.WireDates;
 import io.stratagraph.model.StratagraphException;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.OffsetDateTime;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -76,14 +77,7 @@ final class GraphBinaryEncoder extends GraphBinaryWriter {
     }
 
     private void writeQualifiedValue(@Nullable Object result) throws IOException {
-        Object value = switch (driver.language()) {
-            case JAVASCRIPT -> JavaScriptValues.toReadableValue(result);
-            case GO -> GoValues.toReadableValue(result);
-            // The driver rounds to microseconds, and fails if that leads past the year 9999.
-            case PYTHON -> result instanceof OffsetDateTime date ? date.truncatedTo(ChronoUnit.MICROS) : result;
-            case DOTNET -> DotNetValues.toReadableValue(result);
-            case JAVA, UNKNOWN -> result;
-        };
+        Object value = driver.toReadableValue(result);
         switch (value) {
             case null -> output.writeByte(DataType.UNSPECIFIED_NULL.getCode()).writeByte(ABSENT);
             case String text -> {
@@ -112,7 +106,7 @@ final class GraphBinaryEncoder extends GraphBinaryWriter {
             }
             case OffsetDateTime date when !driver.readsOffsetDateTime() -> writeQualifiedValue(WireDates.toDate(date));
             case ByteBuffer bytes
-            when driver.language() == DriverProfile.Language.JAVASCRIPT -> {
+            when driver.readsBinaryOnlyAtEnd() -> {
                 super.write(bytes, BUFFER_FACTORY.create(output));
                 binaryEndIndex = Math.min(binaryEndIndex, output.writerIndex());
             }

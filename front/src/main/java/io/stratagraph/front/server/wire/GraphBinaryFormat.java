@@ -44,8 +44,7 @@ public final class GraphBinaryFormat implements WireFormat {
 
     @Override
     public void encodeResponse(WireResponse response, ByteBuf output) throws IOException {
-        MapKeyCheck.checkForDriver(response, true);
-        DotNetValues.checkResults(response, true);
+        response.driver().checkResults(response.results(), true);
         new GraphBinaryEncoder(output, response.driver()).encodeResponse(response, resultsAsStrings);
     }
 

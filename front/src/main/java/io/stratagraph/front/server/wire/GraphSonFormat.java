@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.stratagraph.front.server.driver.DriverProfile;
+import io.stratagraph.front.server.driver.MapKeyCheck;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
@@ -100,10 +102,9 @@ public final class GraphSonFormat implements WireFormat {
     public void encodeResponse(WireResponse response, ByteBuf output) throws IOException {
         boolean isTyped = mimeType.equals(MIME_TYPE);
         if (isTyped) {
-            MapKeyCheck.checkForDriver(response, false);
-            DotNetValues.checkResults(response, false);
+            response.driver().checkResults(response.results(), false);
         } else {
-            MapKeyCheck.checkForPlainJson(response);
+            MapKeyCheck.checkForPlainJson(response.results());
         }
         ObjectMapper writer = isTyped ? selectTypedMapper(response.driver()) : mapper;
         List<?> results = response.results();
@@ -137,7 +138,7 @@ public final class GraphSonFormat implements WireFormat {
     }
 
     private static ObjectMapper selectTypedMapper(DriverProfile driver) {
-        if (driver.language() == DriverProfile.Language.JAVASCRIPT) {
+        if (driver.readsIntegersAsDoubles()) {
             return JAVASCRIPT_MAPPER;
         }
         return driver.readsOffsetDateTime() ? TYPED.mapper : DATE_ONLY_MAPPER;

@@ -1,12 +1,13 @@
 package io.stratagraph.front.server.wire;
 
+import io.stratagraph.front.server.driver.DriverProfile;
+import io.stratagraph.front.server.driver.MapKeyCheck;
+import io.stratagraph.front.server.driver.WireDates;
 import io.stratagraph.model.value.Dates;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.time.OffsetDateTime;
-import java.util.Base64;
 import java.util.Date;
 import java.util.function.Function;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
@@ -17,7 +18,7 @@ import org.apache.tinkerpop.shaded.jackson.databind.jsontype.TypeSerializer;
 import org.apache.tinkerpop.shaded.jackson.databind.module.SimpleModule;
 
 /** Jackson modules that change how TinkerPop's GraphSON mapper writes some types. */
-final class GraphSonModules {
+public final class GraphSonModules {
     private GraphSonModules() {}
 
     /** Writes an {@link OffsetDateTime} as {@code g:Date}. */
@@ -41,7 +42,7 @@ final class GraphSonModules {
         JsonSerializer<Object> keySerializer = new JsonSerializer<>() {
             @Override
             public void serialize(Object key, JsonGenerator generator, SerializerProvider provider) throws IOException {
-                generator.writeFieldName(toJsonName(key));
+                generator.writeFieldName(MapKeyCheck.toJsonName(key));
             }
         };
         return new SimpleModule("stratagraph-plain-json")
@@ -59,18 +60,6 @@ final class GraphSonModules {
                 })
                 .addKeySerializer(Date.class, keySerializer)
                 .addKeySerializer(ByteBuffer.class, keySerializer);
-    }
-
-    /** Returns the member name of the map key {@code key} in plain JSON. */
-    static String toJsonName(Object key) {
-        return switch (key) {
-            case Date date -> Dates.toOffsetDateTime(date).toString();
-            case ByteBuffer bytes ->
-                StandardCharsets.US_ASCII
-                        .decode(Base64.getEncoder().encode(bytes.duplicate()))
-                        .toString();
-            default -> key.toString();
-        };
     }
 
     /** Writes no type tag for {@code T}. */

@@ -1,5 +1,6 @@
 package io.stratagraph.front.server.wire;
 
+import io.stratagraph.front.server.driver.WireDates;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.value.Dates;
 import io.stratagraph.query.language.AllowedClasses;

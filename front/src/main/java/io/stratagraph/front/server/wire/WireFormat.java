@@ -1,8 +1,11 @@
 package io.stratagraph.front.server.wire;
 
 import io.netty.buffer.ByteBuf;
+import io.stratagraph.front.server.driver.DriverArgumentCheck;
+import io.stratagraph.front.server.driver.DriverProfile;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes requests and encodes responses for one MIME type. Thread-safe. */
@@ -16,6 +19,14 @@ public interface WireFormat {
      * @throws MalformedRequestException for any invalid input
      */
     WireRequest decodeRequest(ByteBuf input);
+
+    /** Like the other overload, and refuses what {@code driver} has probably sent differently from what its program meant. */
+    default WireRequest decodeRequest(ByteBuf message, DriverProfile driver) {
+        WireRequest request = decodeRequest(message);
+        Map<?, ?> arguments =
+                DriverArgumentCheck.checkArguments(request.arguments(), driver, this instanceof GraphBinaryFormat);
+        return new WireRequest(request.id(), request.operation(), arguments, request.byteCount());
+    }
 
     /** Reads at most {@link RequestHeader#PREFIX_BYTES} of {@code input}, and no part of a query. Accepts any input, and consumes nothing. */
     RequestHeader decodeHeader(ByteBuf input);

@@ -1,5 +1,6 @@
 package io.stratagraph.front.server.wire;
 
+import io.stratagraph.front.server.driver.DriverProfile;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
-import io.stratagraph.front.server.wire.DriverProfile;
+import io.stratagraph.front.server.driver.DriverProfile;
 import io.stratagraph.front.server.wire.GraphBinaryFormat;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.work.MemoryPool;

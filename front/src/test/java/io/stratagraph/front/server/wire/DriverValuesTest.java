@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.stratagraph.front.server.driver.DriverProfile;
 import io.stratagraph.front.server.wire.WireFormatTest.Format;
 import java.io.IOException;
 import java.math.BigDecimal;

@@ -1,4 +1,4 @@
-package io.stratagraph.front.server.wire;
+package io.stratagraph.front.server.driver;
 
 import io.stratagraph.query.language.SuspectMap;
 import java.util.ArrayList;
@@ -21,15 +21,15 @@ import org.jspecify.annotations.Nullable;
 final class EmptyMapMarker {
     private EmptyMapMarker() {}
 
-    /** Changes the bytecode of {@code request} in place. */
-    static WireRequest markRequest(WireRequest request) {
-        Map<Object, @Nullable Object> arguments = new LinkedHashMap<>(request.arguments());
+    /** Changes the bytecode of {@code original} in place. */
+    static Map<?, ?> markArguments(Map<?, ?> original) {
+        Map<Object, @Nullable Object> arguments = new LinkedHashMap<>(original);
         if (arguments.get(Tokens.ARGS_GREMLIN) instanceof Bytecode bytecode) {
             markValue(bytecode);
         } else if (arguments.get(Tokens.ARGS_BINDINGS) instanceof Map<?, ?> bindings) {
             arguments.put(Tokens.ARGS_BINDINGS, markEntries(bindings));
         }
-        return new WireRequest(request.id(), request.operation(), arguments, request.byteCount());
+        return arguments;
     }
 
     private static @Nullable Object markValue(@Nullable Object value) {

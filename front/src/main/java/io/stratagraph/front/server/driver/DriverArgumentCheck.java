@@ -1,4 +1,4 @@
-package io.stratagraph.front.server.wire;
+package io.stratagraph.front.server.driver;
 
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.query.language.Query;
@@ -69,17 +69,17 @@ public final class DriverArgumentCheck {
         this.sendsSetAsMap = isJavaScript && !(isBinary && driver.readsOffsetDateTime());
     }
 
-    /** Returns {@code request} with a marker for each map that may have lost its entries, or throws {@code INVALID_REQUEST}. */
-    public static WireRequest checkRequest(WireRequest request, WireFormat format, DriverProfile driver) {
+    /** Returns {@code arguments} with a marker for each map that may have lost its entries, or throws {@code INVALID_REQUEST}. */
+    public static Map<?, ?> checkArguments(Map<?, ?> arguments, DriverProfile driver, boolean isBinary) {
         if (driver.language() == DriverProfile.Language.JAVA || driver.language() == DriverProfile.Language.UNKNOWN) {
-            return request;
+            return arguments;
         }
-        DriverArgumentCheck check = new DriverArgumentCheck(driver, format instanceof GraphBinaryFormat);
-        check.checkArguments(request.arguments());
-        return check.sendsSetAsMap ? EmptyMapMarker.markRequest(request) : request;
+        DriverArgumentCheck check = new DriverArgumentCheck(driver, isBinary);
+        check.checkQuery(arguments);
+        return check.sendsSetAsMap ? EmptyMapMarker.markArguments(arguments) : arguments;
     }
 
-    private void checkArguments(Map<?, ?> arguments) {
+    private void checkQuery(Map<?, ?> arguments) {
         if (arguments.get(Tokens.ARGS_GREMLIN) instanceof Bytecode bytecode) {
             bytecode.getStepInstructions().forEach(this::checkStep);
             bytecode.getSourceInstructions().forEach(this::checkSource);

@@ -1,10 +1,9 @@
-package io.stratagraph.front.server.wire;
+package io.stratagraph.front.server.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stratagraph.front.server.wire.WireFormatTest.Format;
 import io.stratagraph.query.language.Predicates;
 import io.stratagraph.query.language.Query;
 import io.stratagraph.query.language.SuspectMap;
@@ -13,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import org.apache.commons.configuration2.BaseConfiguration;
 import org.apache.tinkerpop.gremlin.process.traversal.AnonymousTraversalSource;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
@@ -44,18 +42,18 @@ class DriverArgumentCheckTest {
     private final GraphTraversalSource g = AnonymousTraversalSource.traversal().with(EmptyGraph.instance());
 
     private static void checkRequest(String userAgent, Object gremlin, Map<String, ?> bindings) {
-        checkRequest(GraphSonFormat.TYPED, userAgent, gremlin, bindings);
+        checkRequest(false, userAgent, gremlin, bindings);
     }
 
     private static void checkBinaryRequest(String userAgent, Object gremlin, Map<String, ?> bindings) {
-        checkRequest(Format.GRAPH_BINARY.getFormat(), userAgent, gremlin, bindings);
+        checkRequest(true, userAgent, gremlin, bindings);
     }
 
-    private static void checkRequest(WireFormat format, String userAgent, Object gremlin, Map<String, ?> bindings) {
-        DriverArgumentCheck.checkRequest(
-                new WireRequest(new UUID(0, 1), "eval", Map.of("gremlin", gremlin, "bindings", bindings), 0),
-                format,
-                DriverProfile.fromUserAgent(userAgent, true));
+    private static void checkRequest(boolean isBinary, String userAgent, Object gremlin, Map<String, ?> bindings) {
+        DriverArgumentCheck.checkArguments(
+                Map.of("gremlin", gremlin, "bindings", bindings),
+                DriverProfile.fromUserAgent(userAgent, true),
+                isBinary);
     }
 
     private static void checkTraversal(Traversal<?, ?> traversal) {

@@ -1,4 +1,4 @@
-package io.stratagraph.front.server.wire;
+package io.stratagraph.front.server.driver;
 
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.value.Dates;
@@ -8,6 +8,7 @@ import java.math.RoundingMode;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.Tree;
@@ -62,12 +63,9 @@ final class DotNetValues {
     }
 
     /** Refuses results that the driver cannot decode, because it would fail all requests on their connection. */
-    static void checkResults(WireResponse response, boolean isBinary) {
-        if (response.driver().language() != DriverProfile.Language.DOTNET) {
-            return;
-        }
-        ResultParts.forEachPart(response.results(), part -> {
-            String description = describeUnreadableValue(part, response.driver(), isBinary);
+    static void checkResults(@Nullable List<?> results, DriverProfile driver, boolean isBinary) {
+        ResultParts.forEachPart(results, part -> {
+            String description = describeUnreadableValue(part, driver, isBinary);
             if (description != null) {
                 throw StratagraphException.invalidRequest("the .NET driver cannot read " + description);
             }

@@ -1,4 +1,4 @@
-package io.stratagraph.front.server.wire;
+package io.stratagraph.front.server.driver;
 
 import io.stratagraph.model.StratagraphException;
 import java.net.InetAddress;

@@ -1,4 +1,4 @@
-package io.stratagraph.front.server.wire;
+package io.stratagraph.front.server.driver;
 
 import java.sql.Timestamp;
 import java.time.Instant;
@@ -11,11 +11,11 @@ import java.util.Date;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between the date types of the drivers and the two of a query, {@link Date} and {@link OffsetDateTime}. */
-final class WireDates {
+public final class WireDates {
     private WireDates() {}
 
     /** Converts a date of any other type, taking one without an offset as UTC. Returns other values unchanged. */
-    static @Nullable Object convertRequestValue(@Nullable Object value) {
+    public static @Nullable Object convertRequestValue(@Nullable Object value) {
         return switch (value) {
             case Timestamp timestamp -> Date.from(timestamp.toInstant());
             case Instant instant -> instant.atOffset(ZoneOffset.UTC);
@@ -27,7 +27,7 @@ final class WireDates {
     }
 
     /** Truncates {@code dateTime} to milliseconds. */
-    static Date toDate(OffsetDateTime dateTime) {
+    public static Date toDate(OffsetDateTime dateTime) {
         return Date.from(dateTime.toInstant());
     }
 }

@@ -1,8 +1,12 @@
-package io.stratagraph.front.server.wire;
+package io.stratagraph.front.server.driver;
 
+import java.time.OffsetDateTime;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The driver of a client, as far as its {@code User-Agent} header identifies it.
@@ -10,7 +14,8 @@ import java.util.regex.Pattern;
  * @param readsOffsetDateTime false if {@code Date} is the only date type that the driver is known to read
  */
 public record DriverProfile(Language language, boolean readsOffsetDateTime) {
-    public enum Language {
+    /** Other packages ask for a capability, so that what is known of each driver stays in this one. */
+    enum Language {
         JAVA,
         JAVASCRIPT,
         PYTHON,
@@ -79,13 +84,42 @@ public record DriverProfile(Language language, boolean readsOffsetDateTime) {
         return ignoresCommitResponse() || language == Language.UNKNOWN;
     }
 
+    /** Returns what to send over GraphBinary in place of {@code value}, whose type the driver may lack. */
+    public @Nullable Object toReadableValue(@Nullable Object value) {
+        return switch (language) {
+            case JAVASCRIPT -> JavaScriptValues.toReadableValue(value);
+            case GO -> GoValues.toReadableValue(value);
+            // The driver rounds to microseconds, and fails if that leads past the year 9999.
+            case PYTHON -> value instanceof OffsetDateTime date ? date.truncatedTo(ChronoUnit.MICROS) : value;
+            case DOTNET -> DotNetValues.toReadableValue(value);
+            case JAVA, UNKNOWN -> value;
+        };
+    }
+
+    /** Throws {@code INVALID_REQUEST} if the driver would misread {@code results} in GraphBinary or, without {@code isBinary}, in typed GraphSON. */
+    public void checkResults(@Nullable List<?> results, boolean isBinary) {
+        MapKeyCheck.checkForDriver(results, this, isBinary);
+        if (language == Language.DOTNET) {
+            DotNetValues.checkResults(results, this, isBinary);
+        }
+    }
+
+    /** Returns whether nothing may follow a binary value in a GraphBinary response. */
+    public boolean readsBinaryOnlyAtEnd() {
+        return language == Language.JAVASCRIPT;
+    }
+
+    public boolean readsIntegersAsDoubles() {
+        return language == Language.JAVASCRIPT;
+    }
+
     /** Returns whether the driver reads a 64-bit integer as a double, and {@code value} has over 53 bits. */
-    boolean roundsLong(long value) {
-        return language == Language.JAVASCRIPT && !isSafeInteger(value);
+    public boolean roundsLong(long value) {
+        return readsIntegersAsDoubles() && !isSafeInteger(value);
     }
 
     /** Returns whether no other integer has the same nearest double as {@code integer}. */
-    static boolean isSafeInteger(Number integer) {
+    public static boolean isSafeInteger(Number integer) {
         return Math.abs(integer.doubleValue()) < 0x1p53;
     }
 }

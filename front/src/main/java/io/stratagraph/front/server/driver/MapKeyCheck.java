@@ -1,15 +1,19 @@
-package io.stratagraph.front.server.wire;
+package io.stratagraph.front.server.driver;
 
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.value.Dates;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.Collection;
+import java.util.Date;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Refuses results with a map of which the client would silently lose an entry, because two keys that Gremlin keeps apart,
  * such as {@code 1} and {@code 1L}, are one key in JSON or in the client's language.
  */
-final class MapKeyCheck {
+public final class MapKeyCheck {
     /** Gives equal results for the keys that the client does not distinguish, and leaves a string unchanged. */
     private final UnaryOperator<Object> keyConversion;
 
@@ -33,13 +37,24 @@ final class MapKeyCheck {
         this.keyConversion = keyConversion;
     }
 
-    static void checkForPlainJson(WireResponse response) {
-        new MapKeyCheck(GraphSonModules::toJsonName).checkResults(response);
+    public static void checkForPlainJson(@Nullable List<?> results) {
+        new MapKeyCheck(MapKeyCheck::toJsonName).checkResults(results);
     }
 
-    /** Checks a response in GraphBinary or, without {@code isBinary}, in typed GraphSON. */
-    static void checkForDriver(WireResponse response, boolean isBinary) {
-        DriverProfile driver = response.driver();
+    /** Returns the member name of the map key {@code key} in plain JSON. */
+    public static String toJsonName(Object key) {
+        return switch (key) {
+            case Date date -> Dates.toOffsetDateTime(date).toString();
+            case ByteBuffer bytes ->
+                StandardCharsets.US_ASCII
+                        .decode(Base64.getEncoder().encode(bytes.duplicate()))
+                        .toString();
+            default -> key.toString();
+        };
+    }
+
+    /** Checks results in GraphBinary or, without {@code isBinary}, in typed GraphSON. */
+    static void checkForDriver(@Nullable List<?> results, DriverProfile driver, boolean isBinary) {
         UnaryOperator<Object> keyConversion = switch (driver.language()) {
             case JAVASCRIPT -> key -> toJavaScriptKey(key, driver, isBinary);
             case PYTHON -> key -> toPythonKey(key, driver, isBinary);
@@ -48,7 +63,7 @@ final class MapKeyCheck {
             case JAVA, UNKNOWN -> null;
         };
         if (keyConversion != null) {
-            new MapKeyCheck(keyConversion).checkResults(response);
+            new MapKeyCheck(keyConversion).checkResults(results);
         }
     }
 
@@ -97,9 +112,8 @@ final class MapKeyCheck {
             case List<?> items ->
                 items.stream()
                         .map(item -> toGoKey(item, driver))
-                        .map(item -> item instanceof Number
-                                ? item.toString().replaceFirst("\\.0$", "")
-                                : GraphSonModules.toJsonName(item))
+                        .map(item ->
+                                item instanceof Number ? item.toString().replaceFirst("\\.0$", "") : toJsonName(item))
                         .collect(Collectors.joining(" ", "[", "]"));
             default -> key;
         };
@@ -123,8 +137,8 @@ final class MapKeyCheck {
         return isBinary ? number.doubleValue() : Double.parseDouble(number.toString());
     }
 
-    private void checkResults(WireResponse response) {
-        ResultParts.forEachPart(response.results(), part -> {
+    private void checkResults(@Nullable List<?> results) {
+        ResultParts.forEachPart(results, part -> {
             // A tree is written as a list of pairs.
             if (part instanceof Map<?, ?> map && map.size() > 1 && !(map instanceof Tree)) {
                 checkKeys(map.keySet());

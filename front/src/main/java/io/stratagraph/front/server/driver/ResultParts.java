@@ -1,4 +1,4 @@
-package io.stratagraph.front.server.wire;
+package io.stratagraph.front.server.driver;
 
 import java.util.Map;
 import java.util.function.Consumer;
