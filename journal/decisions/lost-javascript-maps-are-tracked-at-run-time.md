@@ -32,4 +32,7 @@ prediction had refused both. So in such a request any computed match that is emp
 
 ## Tests
 
-`JavaScriptEmptyMapTest` runs the cases of the prediction's test, and new ones, on a cluster, as scripts and as bytecode.
+`JavaScriptEmptyMapTest` runs the cases of the prediction's test, and new ones, on a cluster, as scripts and as bytecode. Three that the prediction had refused are now accepted,
+because the merge takes only the first map of their slice, which is intact. Two others had to change to run at all: `onMatch` gets the vertex as its input, and `onCreate` needs a missing match.
+
+With the stock drivers 3.7.4 and 3.8.2 over GraphSON, the endpoint behind `aggregate()` made the shop pay itself in release 0.3.0, and is now refused. The upsert after `aggregate()` was refused, and now runs.

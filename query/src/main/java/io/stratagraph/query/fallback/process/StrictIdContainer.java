@@ -47,8 +47,8 @@ final class StrictIdContainer extends HasContainer {
         }
         if (!numericOperands.isEmpty() && numericOperands.contains(property.findHashedId())) {
             throw StratagraphException.invalidRequest(
-                    "hasId(%d) has the id that a vertex property had before release 0.4.0; its id is now '%s'"
-                            .formatted(property.findHashedId(), property.id()));
+                    "hasId(%d) has the id that a vertex property had before release 0.4.0; read the id of that property again"
+                            .formatted(property.findHashedId()));
         }
     }
 
