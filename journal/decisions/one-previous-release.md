@@ -29,3 +29,10 @@ own digest beside it. A key of 0.2.0 lasts a day: within it, the resend of such 
 ## Evidence
 
 `bin/fault-run --upgrade-from` now rolls from a build of 0.3.0. Before, `RollingUpgradeTest` and the simulator had today's code on both sides.
+
+| Check, against the released 0.3.0 | Result |
+| --- | --- |
+| `fault-run --upgrade-from` with 2 front, 3 storage and 2 index nodes, no warm-up, 200 requests/s, on a busy host | Passes: 21 restarts, the finalization, then 8 random faults. 67,091 successful requests, and both backups restore |
+| An earlier run of the same | Was stopped after the finalization. Its restore failed on a bug in `schema apply` of that build, since fixed |
+| The data of 0.2.0 under unfinalized 0.3.0; one storage node and one front server upgraded in turn | Each exits with the remedy, and serves again with 0.3.0. After a full stop the new release opens it under version 3, and `graph verify` passes |
+| `stored-data/0.3.0-interrupted` | Opens whole. The storage nodes start 10 recoveries of prepared transactions |

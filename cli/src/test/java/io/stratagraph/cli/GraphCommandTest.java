@@ -3,6 +3,7 @@ package io.stratagraph.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import io.stratagraph.model.FeatureVersion;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -30,6 +31,7 @@ class GraphCommandTest {
             """;
 
     private final StringWriter output = new StringWriter();
+    private int featureVersion = FeatureVersion.OLDEST_SERVED.getNumber();
 
     @ParameterizedTest
     @CsvSource({"verify, 1, Found 1", "repair, 0, Repaired 1"})
@@ -64,16 +66,20 @@ class GraphCommandTest {
         assertThat(output.toString()).contains("No differences.");
     }
 
+    @Test
+    void verifyRefusesAClusterOfAnUnsupportedFeatureVersion() throws IOException {
+        featureVersion = FeatureVersion.VALUE_EQUALITY.getNumber();
+
+        assertThat(runCommand(CLEAN_REPORT.formatted(REPLICAS.formatted("")), "verify"))
+                .isOne();
+        assertThat(output.toString()).contains("featureVersion=2", "upgrade the cluster");
+    }
+
     /** Runs the command against a server that responds with {@code report}, and returns the exit status. */
     private int runCommand(String report, String subcommand, String... options) throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
-        Map.of(
-                        "graph/" + subcommand,
-                        report,
-                        "cluster/id",
-                        "0123456789abcdef",
-                        "status",
-                        "{\"feature_version\": 4, \"nodes\": []}")
+        String status = "{\"feature_version\": %d, \"nodes\": []}".formatted(featureVersion);
+        Map.of("graph/" + subcommand, report, "cluster/id", "0123456789abcdef", "status", status)
                 .forEach((operation, response) -> server.createContext("/admin/" + operation, exchange -> {
                     try (exchange) {
                         exchange.sendResponseHeaders(200, 0);
@@ -89,6 +95,7 @@ class GraphCommandTest {
             arguments.addAll(List.of(options));
             return Main.createCommandLine()
                     .setOut(new PrintWriter(output, true))
+                    .setErr(new PrintWriter(output, true))
                     .execute(arguments.toArray(String[]::new));
         } finally {
             server.stop(0);
