@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -61,9 +60,6 @@ final class BytecodeNormalizer {
 
     private Map<String, Object> options = Map.of();
 
-    /** The arguments of steps before {@link ElementOperands#resolveElementIds}. */
-    private @Nullable IdentityHashMap<Bytecode.Instruction, List<?>> unresolvedArguments;
-
     private int stepCount;
     private boolean mutating;
     private boolean hasRegex;
@@ -99,30 +95,6 @@ final class BytecodeNormalizer {
             TieBreakerInserter.insertInto(normalized);
         }
         return normalized;
-    }
-
-    /** Returns the digest that release 0.2.0 computes for the normalized {@code statements}, or null if it normalizes them alike. */
-    @Nullable
-    String computePreviousDigest(List<Statement> statements) {
-        if (!hasSort && unresolvedArguments == null) {
-            return null;
-        }
-        return QueryDigest.computeDigest(
-                statements.stream()
-                        .map(statement ->
-                                statement.withBytecode(TieBreakerInserter.copyWithPreviousRules(statement.bytecode())))
-                        .toList(),
-                unresolvedArguments == null ? Map.of() : unresolvedArguments);
-    }
-
-    private void resolveElementIds(Bytecode.Instruction step) {
-        List<?> formerArguments = ElementOperands.resolveElementIds(step);
-        if (formerArguments != null) {
-            if (unresolvedArguments == null) {
-                unresolvedArguments = new IdentityHashMap<>();
-            }
-            unresolvedArguments.put(step, formerArguments);
-        }
     }
 
     private void addSource(Bytecode target, String operator, Object[] arguments) {
@@ -199,7 +171,7 @@ final class BytecodeNormalizer {
                             StepArguments.checkNotFullTextHint(
                                     step.getOperator().equals("has") ? argument : null);
                         }
-                        resolveElementIds(step);
+                        ElementOperands.resolveElementIds(step);
                     }
                 }
                 case UNSUPPORTED ->

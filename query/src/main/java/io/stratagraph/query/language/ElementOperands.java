@@ -43,15 +43,12 @@ public final class ElementOperands {
         }
     }
 
-    /** Replaces each element that {@code step} compares with an id by its own id. Returns the former arguments, or null if it has none. */
-    static @Nullable List<@Nullable Object> resolveElementIds(Bytecode.Instruction step) {
+    /** Replaces each element that {@code step} compares with an id by its own id. */
+    static void resolveElementIds(Bytecode.Instruction step) {
         List<@Nullable Object> arguments = Arrays.asList(step.getArguments());
-        if (!comparesToken(step, "hasId", T.id) || !containsElement(arguments)) {
-            return null;
+        if (comparesToken(step, "hasId", T.id) && containsElement(arguments)) {
+            arguments.replaceAll(ElementOperands::replaceElements);
         }
-        List<@Nullable Object> formerArguments = new ArrayList<>(arguments);
-        arguments.replaceAll(ElementOperands::replaceElements);
-        return formerArguments;
     }
 
     private static boolean comparesToken(Bytecode.Instruction step, String stepName, T token) {

@@ -213,17 +213,12 @@ public final class Query {
 
     /**
      * Returns digests of which a resend of this query has at least one. That of the statements is the same for bytecode
-     * and a script. That of a script's text is the only one that release 0.2.0 can share with a resend that has other values.
+     * and a script.
      */
     public List<String> computeFingerprints() {
         List<String> fingerprints = new ArrayList<>(2);
         if (!hasArgumentStatements) {
-            String digest = QueryDigest.computeDigest(statements);
-            String previousDigest = normalizer.computePreviousDigest(statements);
-            if (previousDigest != null && !previousDigest.equals(digest)) {
-                fingerprints.add(previousDigest);
-            }
-            fingerprints.add(digest);
+            fingerprints.add(QueryDigest.computeDigest(statements));
         }
         if (script != null) {
             fingerprints.add(QueryDigest.computeDigest(List.of(script, bindings)));

@@ -33,10 +33,8 @@ final class QueryDigest {
     private static final int DIGEST_BYTES = 16;
 
     private final MessageDigest digest;
-    private final Map<Bytecode.Instruction, List<?>> replacedArguments;
 
-    private QueryDigest(Map<Bytecode.Instruction, List<?>> replacedArguments) {
-        this.replacedArguments = replacedArguments;
+    private QueryDigest() {
         try {
             digest = MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
@@ -45,16 +43,11 @@ final class QueryDigest {
     }
 
     static String computeDigest(Object value) {
-        return computeDigest(value, Map.of());
+        return Base64.getEncoder().withoutPadding().encodeToString(hashValue(value));
     }
 
-    /** Hashes each step that is a key of {@code replacedArguments} as if it had those arguments. */
-    static String computeDigest(Object value, Map<Bytecode.Instruction, List<?>> replacedArguments) {
-        return Base64.getEncoder().withoutPadding().encodeToString(hashValue(value, replacedArguments));
-    }
-
-    private static byte[] hashValue(@Nullable Object value, Map<Bytecode.Instruction, List<?>> replacedArguments) {
-        QueryDigest hasher = new QueryDigest(replacedArguments);
+    private static byte[] hashValue(@Nullable Object value) {
+        QueryDigest hasher = new QueryDigest();
         hasher.addValue(value);
         return Arrays.copyOf(hasher.digest.digest(), DIGEST_BYTES);
     }
@@ -75,11 +68,7 @@ final class QueryDigest {
             case Bytecode bytecode ->
                 addSequence('B', List.of(bytecode.getSourceInstructions(), bytecode.getStepInstructions()));
             case Bytecode.Instruction step ->
-                addSequence(
-                        'I',
-                        List.of(
-                                step.getOperator(),
-                                replacedArguments.getOrDefault(step, Arrays.asList(step.getArguments()))));
+                addSequence('I', List.of(step.getOperator(), Arrays.asList(step.getArguments())));
             case P<?> predicate -> addPredicate(predicate);
             case TraversalStrategyProxy<?> strategy ->
                 addSequence(
@@ -126,10 +115,7 @@ final class QueryDigest {
 
     private void addUnordered(char tag, Collection<?> items) {
         addHeader(tag, items.size());
-        items.stream()
-                .map(item -> hashValue(item, replacedArguments))
-                .sorted(Arrays::compare)
-                .forEach(digest::update);
+        items.stream().map(QueryDigest::hashValue).sorted(Arrays::compare).forEach(digest::update);
     }
 
     private void addText(char tag, String text) {

@@ -20,44 +20,12 @@ final class TieBreakerInserter {
     private static final Set<String> FLATTENING_STEPS =
             Set.of("local", "flatMap", "union", "coalesce", "choose", "option", "optional", "repeat", "match");
 
-    /** Release 0.2.0 took every step for one of the {@link #FLATTENING_STEPS}, and ignored {@code limit()}. */
-    private final boolean usesPreviousRules;
-
     private boolean hasSorted;
 
-    private TieBreakerInserter(boolean usesPreviousRules) {
-        this.usesPreviousRules = usesPreviousRules;
-    }
+    private TieBreakerInserter() {}
 
     static void insertInto(Bytecode root) {
-        new TieBreakerInserter(false).visitSteps(root.getStepInstructions(), false, true);
-    }
-
-    /** Returns a copy of {@code root} that has its tie breakers where release 0.2.0 inserts them. */
-    static Bytecode copyWithPreviousRules(Bytecode root) {
-        Bytecode copy = copyWithoutTieBreakers(root);
-        new TieBreakerInserter(true).visitSteps(copy.getStepInstructions(), false, true);
-        return copy;
-    }
-
-    /** The copy shares the steps that have no child traversal. */
-    private static Bytecode copyWithoutTieBreakers(Bytecode traversal) {
-        Bytecode copy = new Bytecode();
-        copy.getSourceInstructions().addAll(traversal.getSourceInstructions());
-        for (Bytecode.Instruction step : traversal.getStepInstructions()) {
-            List<Object> arguments = Arrays.asList(step.getArguments());
-            if (arguments.stream().anyMatch(Bytecode.class::isInstance)) {
-                copy.addStep(step.getOperator(), new Object[arguments.size()]);
-                Arrays.setAll(
-                        copy.getStepInstructions().getLast().getArguments(),
-                        index -> arguments.get(index) instanceof Bytecode child
-                                ? copyWithoutTieBreakers(child)
-                                : arguments.get(index));
-            } else if (arguments.stream().noneMatch(TieBreaker.class::isInstance)) {
-                copy.getStepInstructions().add(step);
-            }
-        }
-        return copy;
+        new TieBreakerInserter().visitSteps(root.getStepInstructions(), false, true);
     }
 
     /** Returns whether the output of {@code steps} is a sequence. */
@@ -72,8 +40,7 @@ final class TieBreakerInserter {
                 case "inject", "unfold" -> isSequence = true;
                 // One result per input has the order of the inputs.
                 case "limit" ->
-                    isSequence &= usesPreviousRules
-                            || isRoot
+                    isSequence &= isRoot
                             || isInputSequence
                             || !(arguments.length == 1 && GremlinValues.areEqual(arguments[0], 1));
                 case "order" -> {
@@ -95,9 +62,8 @@ final class TieBreakerInserter {
             if (step.getArguments()[index] instanceof Bytecode child) {
                 boolean hadSorted = hasSorted;
                 boolean isChildSequence = visitSteps(child.getStepInstructions(), isInputSequence, false);
-                if (usesPreviousRules
-                        || (FLATTENING_STEPS.contains(step.getOperator())
-                                && !(index == 0 && step.getOperator().equals("choose")))) {
+                if (FLATTENING_STEPS.contains(step.getOperator())
+                        && !(index == 0 && step.getOperator().equals("choose"))) {
                     isSequence |= isChildSequence;
                 } else {
                     hasSorted = hadSorted;
