@@ -3,13 +3,11 @@ package io.stratagraph.transaction;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.stratagraph.model.ErrorCode;
-import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.query.SearchCondition;
-import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.ReadPolicy;
 import io.stratagraph.protocol.transaction.AbortReason;
@@ -226,10 +224,7 @@ public final class TransactionManager {
     /** Returns the searches that a commit of {@code transaction} would validate. */
     List<SearchCondition> collectSearches(GraphTransaction transaction) {
         WriteState state = transaction.getWriteState();
-        ClusterMap map = view.getMap();
-        return map.featureVersion().includes(FeatureVersion.SEARCH_VALIDATION)
-                ? state.reads().collectSearches(map.slots().getServingCount())
-                : List.of();
+        return state.reads().collectSearches(view.getMap().slots().getServingCount());
     }
 
     private CompletableFuture<Void> sendCommit(GraphTransaction transaction, List<Mutation> mutations) {

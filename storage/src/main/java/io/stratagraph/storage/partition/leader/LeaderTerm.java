@@ -222,10 +222,5 @@ public final class LeaderTerm {
                 ElementId vertex, SearchCondition search, BiPredicate<String, Predicate<Object>> hasOtherValue) {
             return state.getGraph().getSearchMatcher().mayMatchVertex(vertex, search, hasOtherValue);
         }
-
-        @Override
-        public boolean supportsReadLocked() {
-            return proposedFeatureVersion.includes(FeatureVersion.SEARCH_VALIDATION);
-        }
     }
 }

@@ -32,9 +32,6 @@ public final class LockManager {
         /** See {@code SearchMatcher.mayMatchVertex}. */
         boolean mayMatchVertex(
                 ElementId vertex, SearchCondition search, BiPredicate<String, Predicate<Object>> hasOtherValue);
-
-        /** Returns whether all coordinators understand {@link AbortReason#READ_LOCKED}. */
-        boolean supportsReadLocked();
     }
 
     private final LockTable locks;
@@ -138,7 +135,7 @@ public final class LockManager {
         Blocker blocker = waitOrReject(writer, reader, canWait, rejection);
         if (blocker instanceof Blocker.Wait) {
             waitingWriters.add(writer.record().key(), writer.mutations(), writer.accessSets(), reader);
-        } else if (canWait && reader.phase != Phase.RECOVERING && partition.supportsReadLocked()) {
+        } else if (canWait && reader.phase != Phase.RECOVERING) {
             return new Blocker.Reject(
                     new Aborted(AbortReason.READ_LOCKED, rejection.message(), rejection.failedCondition()));
         }

@@ -103,14 +103,6 @@ class LockManagerTest {
     }
 
     @Test
-    void reportsAConflictIfCoordinatorsLackReadLocked() {
-        partition.supportsReadLocked = false;
-        lock(createRequest(1, Access.READ, false));
-
-        assertThat(decideRequest(createRequest(2, Access.WRITE, false))).isEqualTo("CONFLICT");
-    }
-
-    @Test
     void waitsForWritesThatMayExceedTheVertexSizeTogether() {
         lock(createRequest(2, Access.WRITE, false));
 
@@ -315,7 +307,6 @@ class LockManagerTest {
 
     private static final class FakePartition implements LockManager.Partition {
         long freeBytes = Integer.MAX_VALUE;
-        boolean supportsReadLocked = true;
         int testCount;
         int maxTaskTestCount;
         private int taskTestCount;
@@ -335,11 +326,6 @@ class LockManagerTest {
             testCount++;
             maxTaskTestCount = Math.max(maxTaskTestCount, ++taskTestCount);
             return search.testProperties(hasOtherValue);
-        }
-
-        @Override
-        public boolean supportsReadLocked() {
-            return supportsReadLocked;
         }
     }
 
