@@ -11,5 +11,4 @@ cluster map. The fourth node held no replica, so no data could have been saved.
 
 **Cost.** One flush in the life of such a node.
 
-**Test.** `StoredMapTest`. The seed now recovers, and then still fails: the fourth node stopped before it had received the first schema, so every copy of
-that was destroyed, and the history check assumes that the `ip` index always exists. That assumption is unchanged.
+**Test.** `StoredMapTest`. The seed then recovered, and [still failed in the checker](../verification/refused-search-after-lost-schema.md).

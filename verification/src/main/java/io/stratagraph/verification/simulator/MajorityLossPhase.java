@@ -94,6 +94,9 @@ final class MajorityLossPhase {
         cluster.waitUntilEmpty("these nodes are not removed", RECOVERY_TIMEOUT, faults::getLeavingNodes);
         cluster.waitUntilReady(RECOVERY_TIMEOUT);
         GraphChecker.requireNoDifference(cluster);
+        if (baseline.join().hasLostSchema() && !loss.mayHaveDestroyedAllReplicas()) {
+            throw new Violation("P1: the schema is lost, although a replica of every partition has kept its disk");
+        }
         return baseline.join();
     }
 

@@ -89,13 +89,18 @@ public final class MajorityLoss {
         return List.copyOf(lostNodes);
     }
 
+    /** Returns whether as many disks are destroyed as a partition has replicas. */
+    public boolean mayHaveDestroyedAllReplicas() {
+        return destroyedDiskCount >= cluster.getLayout().shape().replicaCount();
+    }
+
     /**
      * A decommission refuses the last replica of a partition, and advises to start its node with an empty directory. The
      * operator does so only if as many disks are destroyed as a partition has replicas, so a needless refusal fails the seed.
      */
     public void followAdvice(Outage outage) {
         if (outage.cause() == Outage.Cause.LAST_REPLICA_UNREACHABLE
-                && destroyedDiskCount >= cluster.getLayout().shape().replicaCount()
+                && mayHaveDestroyedAllReplicas()
                 && lostNodes.containsAll(outage.unreachableNodes())) {
             log.accept("the operator starts %s with empty disks".formatted(outage.unreachableNodes()));
             lostNodes.removeAll(outage.unreachableNodes());

@@ -32,6 +32,7 @@ public final class Attempt {
     private final List<Step> steps = new ArrayList<>();
     private final List<ElementId> createdVertexIds = new ArrayList<>();
     private boolean hasReceipt;
+    private boolean lacksIndex;
 
     Attempt(
             int number,
@@ -69,13 +70,19 @@ public final class Attempt {
         steps.add(step);
     }
 
+    void addSearchWithoutIndex(String label, String property) {
+        lacksIndex = true;
+        addStep(new Step(
+                () -> "search without index=%s.%s".formatted(label, property), GraphModel::searchWithoutIndex));
+    }
+
     void addCreatedVertex(ElementId id) {
         createdVertexIds.add(id);
     }
 
     /** Replays the steps up to the first write that must be refused, and returns the resulting state. */
     GraphModel replay(GraphModel state, Function<Step, Consumer<GraphModel>> replaySelector) {
-        GraphModel result = hasReceipt ? state.copy() : state;
+        GraphModel result = hasReceipt || lacksIndex ? state.copy() : state;
         for (Step step : steps) {
             if (result.getRejection() != null) {
                 break;

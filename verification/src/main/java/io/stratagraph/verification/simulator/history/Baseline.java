@@ -15,9 +15,12 @@ import java.util.concurrent.CompletableFuture;
 /**
  * The graph from which a history is checked. Attempts with a snapshot from before {@code epoch} are not checked, because
  * a lost majority may have lost any part of them.
+ *
+ * @param hasLostSchema whether the recovery has left no schema, so that a term search may lack its index
  */
-public record Baseline(long epoch, long timestamp, List<VertexRecord> vertices, List<EdgeRecord> edges) {
-    public static final Baseline EMPTY = new Baseline(Recovery.FIRST_EPOCH, 0, List.of(), List.of());
+public record Baseline(
+        long epoch, long timestamp, List<VertexRecord> vertices, List<EdgeRecord> edges, boolean hasLostSchema) {
+    public static final Baseline EMPTY = new Baseline(Recovery.FIRST_EPOCH, 0, List.of(), List.of(), false);
 
     /** Reads the vertices and their outgoing halves from a snapshot of {@code epoch}. */
     public static CompletableFuture<Baseline> readGraph(GraphTransaction transaction, long epoch) {
@@ -38,11 +41,12 @@ public record Baseline(long epoch, long timestamp, List<VertexRecord> vertices, 
                                 epoch,
                                 transaction.getTimestamp(),
                                 vertices,
-                                edges.stream().flatMap(List::stream).toList())));
+                                edges.stream().flatMap(List::stream).toList(),
+                                transaction.getSchema().version() == 0)));
     }
 
     GraphModel toModel() {
-        GraphModel model = new GraphModel();
+        GraphModel model = new GraphModel(hasLostSchema);
         vertices.forEach(model::addVertex);
         edges.forEach(model::addEdge);
         if (model.getRejection() != null) {

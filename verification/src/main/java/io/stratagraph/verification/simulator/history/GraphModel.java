@@ -28,21 +28,26 @@ public final class GraphModel {
     private final Map<ElementId, VertexRecord> vertices;
     private final Map<EdgeKey, EdgeRecord> edges;
     private final Set<String> idempotencyKeys;
+    private final boolean hasLostSchema;
     private @Nullable ErrorCode rejection;
 
-    GraphModel() {
-        this(Map.of(), Map.of(), Set.of());
+    GraphModel(boolean hasLostSchema) {
+        this(Map.of(), Map.of(), Set.of(), hasLostSchema);
     }
 
     private GraphModel(
-            Map<ElementId, VertexRecord> vertices, Map<EdgeKey, EdgeRecord> edges, Set<String> idempotencyKeys) {
+            Map<ElementId, VertexRecord> vertices,
+            Map<EdgeKey, EdgeRecord> edges,
+            Set<String> idempotencyKeys,
+            boolean hasLostSchema) {
+        this.hasLostSchema = hasLostSchema;
         this.vertices = new TreeMap<>(vertices);
         this.edges = new HashMap<>(edges);
         this.idempotencyKeys = new HashSet<>(idempotencyKeys);
     }
 
     GraphModel copy() {
-        GraphModel copy = new GraphModel(vertices, edges, idempotencyKeys);
+        GraphModel copy = new GraphModel(vertices, edges, idempotencyKeys, hasLostSchema);
         copy.rejection = rejection;
         return copy;
     }
@@ -108,6 +113,14 @@ public final class GraphModel {
     /** Replaces the properties of an edge, or removes it if {@code properties} is null. */
     public void replaceEdge(EdgeKey key, @Nullable Map<String, Object> properties) {
         edges.computeIfPresent(key, (ignored, edge) -> properties == null ? null : new EdgeRecord(key, properties));
+    }
+
+    /** No schema change drops the index of a term search, so only the loss of the whole schema excuses its refusal. */
+    void searchWithoutIndex() {
+        if (!hasLostSchema) {
+            throw new Violation("P1: an index of the schema is lost");
+        }
+        rejection = ErrorCode.INVALID_REQUEST;
     }
 
     void claimIdempotencyKey(String key) {

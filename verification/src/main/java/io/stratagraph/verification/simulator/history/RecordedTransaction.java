@@ -200,6 +200,11 @@ public final class RecordedTransaction {
     /** Runs {@code g.call('search', parameters)}, whose meaning the caller states in {@code matches}. */
     public CompletableFuture<List<VertexRecord>> findByTerm(
             Map<String, String> parameters, Predicate<VertexRecord> matches) {
+        String label = Objects.requireNonNull(parameters.get("label"));
+        String property = Objects.requireNonNull(parameters.get("property"));
+        if (transaction.getSchema().findIndex(label, property) == null) {
+            attempt.addSearchWithoutIndex(label, property);
+        }
         return recordSearch(
                 VertexQuery.WHOLE, reader -> reader.planTermSearch(parameters), matches, Integer.MAX_VALUE, null);
     }
