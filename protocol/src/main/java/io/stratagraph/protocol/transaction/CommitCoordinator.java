@@ -8,6 +8,7 @@ import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.PartitionRoute;
 import io.stratagraph.protocol.cluster.PartitionRouter;
 import io.stratagraph.protocol.index.IntentBatch;
+import io.stratagraph.protocol.transaction.TransactionMethods.ConfirmRequest;
 import io.stratagraph.protocol.transaction.TransactionMethods.PrepareRequest;
 import io.stratagraph.protocol.transaction.TransactionMethods.ResolveRequest;
 import io.stratagraph.runtime.Cancellable;
@@ -18,9 +19,12 @@ import io.stratagraph.runtime.work.MemoryPool;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -30,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Commits transactions in one replication round, and keeps no state that recovery needs.
  *
  * <p>It sends {@code prepare} to all participants at once and decides by the rule of {@link VoteTally}. It reports the
- * decision and then forwards it to the prepared participants. It never aborts on its own: when a prepare has no response,
+ * decision and then forwards it to the prepared participants. Without a {@link Witness} it never aborts on its own: when a prepare has no response,
  * it fences that participant, as {@link TransactionRecovery} would, and reports an unknown outcome if that fails too.
  *
  * <p>A transaction that dies at the read lock of an older one is prepared again with its first attempt timestamp. It thereby
@@ -91,24 +95,50 @@ public final class CommitCoordinator {
      * has been open for that long first obtains a new timestamp, or the result may be unknown.
      */
     public CompletableFuture<CommitResult> commit(CommitRequest request) {
+        return startCommit(request, null);
+    }
+
+    /**
+     * Like {@link #commit}, in two rounds: the prepares, and then {@code check} and the commit at a {@link Witness}. An abort is reported
+     * only when every participant has voted, so the caller may prepare the same keys again at once. Needs feature version 4.
+     */
+    public CompletableFuture<CommitResult> commitAfterCheck(CommitRequest request, CommitCheck check) {
+        return startCommit(request, check);
+    }
+
+    /** Returns how many serving partitions have no mutation or read condition of {@code request}. */
+    public int countPartitionsWithoutKeys(CommitRequest request) {
+        return view.getMap().slots().getServingCount()
+                - groupByPartition(request).size();
+    }
+
+    private CompletableFuture<CommitResult> startCommit(CommitRequest request, @Nullable CommitCheck check) {
         if (request.mutations().isEmpty()) {
             return CompletableFuture.completedFuture(new CommitResult.Committed(request.startTimestamp(), NO_INTENTS));
         }
         return commitWithinWindows(
                 request,
+                check,
                 loop.getNanos() + Math.min(MAX_WINDOW_WAIT_NANOS, (request.deadlineNanos() - loop.getNanos()) / 2));
     }
 
-    private CompletableFuture<CommitResult> commitWithinWindows(CommitRequest request, long waitDeadlineNanos) {
+    private CompletableFuture<CommitResult> commitWithinWindows(
+            CommitRequest request, @Nullable CommitCheck check, long waitDeadlineNanos) {
         long nowNanos = loop.getNanos();
         if (request.deadlineNanos() - nowNanos <= latency.estimateUpperBoundNanos(nowNanos, FENCE_TIME_DIVISOR)) {
             // A refusal is final, whereas a prepare without a response by the deadline has an unknown outcome.
             return refuseCommit("Too little of the request's timeout is left to commit it");
         }
         Map<Integer, Share> shares = groupByPartition(request);
+        if (!request.searches().isEmpty()) {
+            view.getMap()
+                    .slots()
+                    .listServingPartitions()
+                    .forEach(partition -> shares.computeIfAbsent(partition, _ -> new Share()));
+        }
         for (int partition : shares.keySet()) {
             // A prepare record that cannot be decided would block the readers of the healthy participants.
-            boolean isUndecidable = shares.size() > 1 && router.isKnownLeaderless(partition);
+            boolean isUndecidable = (shares.size() > 1 || check != null) && router.isKnownLeaderless(partition);
             PartitionRoute route = router.getRoute(partition);
             if (isUndecidable ? route.isOutageProlonged() : !route.tryAdmitLeaderCall()) {
                 return refuseWithoutRetry(
@@ -123,10 +153,14 @@ public final class CommitCoordinator {
                 return getWindow(partition)
                         .waitForCapacity(waitDeadlineNanos - nowNanos)
                         .thenCompose(hasCapacity -> hasCapacity
-                                ? commitWithinWindows(request, waitDeadlineNanos)
+                                ? commitWithinWindows(request, check, waitDeadlineNanos)
                                 : refuseWithoutRetry("Partition=%d is overloaded: it has too many writes queued"
                                         .formatted(partition)));
             }
+        }
+        Witness witness = check == null ? null : Witness.choose(view, shares.keySet(), check, loop.getRandom());
+        if (check != null && witness == null) {
+            return refuseCommit("No partition outside the transaction has a leader");
         }
         Map<Integer, ShareEncoder.EncodedShare> encodedShares = new TreeMap<>();
         try {
@@ -138,19 +172,25 @@ public final class CommitCoordinator {
                     new CommitResult.Aborted(AbortReason.TOO_LARGE, e.getDetail(), null));
         }
         return startAttempt(
-                request, encodedShares, Math.max(request.startTimestamp(), view.getLatestTimestamp()), nowNanos);
+                request,
+                encodedShares,
+                witness,
+                Math.max(request.startTimestamp(), view.getLatestTimestamp()),
+                nowNanos);
     }
 
     private CompletableFuture<CommitResult> startAttempt(
             CommitRequest request,
             Map<Integer, ShareEncoder.EncodedShare> shares,
+            @Nullable Witness witness,
             long attemptTimestamp,
             long firstAttemptNanos) {
         OptionalLong id = view.allocateTransactionId();
         if (id.isEmpty()) {
             return refuseCommit("The front server's latest timestamp has no transaction id left");
         }
-        Attempt attempt = new Attempt(request, new TransactionKey(id.getAsLong(), attemptTimestamp), shares.size());
+        Attempt attempt =
+                new Attempt(request, new TransactionKey(id.getAsLong(), attemptTimestamp), shares.keySet(), witness);
         attempt.prepare(shares);
         return attempt.result.thenCompose(result -> {
             if (!(result instanceof CommitResult.Aborted abort) || abort.reason() != AbortReason.READ_LOCKED) {
@@ -160,7 +200,7 @@ public final class CommitCoordinator {
                     new CommitResult.Aborted(AbortReason.CONFLICT, abort.message(), abort.failedCondition());
             return waitForNextAttempt(attempt, firstAttemptNanos)
                     .thenCompose(canRepeat -> canRepeat
-                            ? startAttempt(request, shares, attemptTimestamp, firstAttemptNanos)
+                            ? startAttempt(request, shares, witness, attemptTimestamp, firstAttemptNanos)
                             : CompletableFuture.completedFuture(conflict));
         });
     }
@@ -218,11 +258,7 @@ public final class CommitCoordinator {
                     .conditions()
                     .add(condition);
         }
-        if (!request.searches().isEmpty()) {
-            map.slots()
-                    .listServingPartitions()
-                    .forEach(partition -> shares.computeIfAbsent(partition, _ -> new Share()));
-        }
+
         return shares;
     }
 
@@ -235,6 +271,11 @@ public final class CommitCoordinator {
     private final class Attempt {
         private final CommitRequest request;
         private final TransactionKey key;
+        private final @Nullable Witness witness;
+
+        /** Ascending, with the witness. */
+        private final int[] participants;
+
         private final VoteTally tally;
         private final long startNanos = loop.getNanos();
         private final CompletableFuture<CommitResult> result = new CompletableFuture<>();
@@ -248,19 +289,25 @@ public final class CommitCoordinator {
         private int outstandingCount;
         private String unknownCause = "a participant no longer has a record of it";
 
-        Attempt(CommitRequest request, TransactionKey key, int participantCount) {
+        Attempt(CommitRequest request, TransactionKey key, Set<Integer> keyPartitions, @Nullable Witness witness) {
             this.request = request;
             this.key = key;
-            this.tally = new VoteTally(participantCount);
-            this.outstandingCount = participantCount;
+            this.witness = witness;
+            this.participants = new int[keyPartitions.size() + (witness == null ? 0 : 1)];
+            int index = 0;
+            for (int partition : keyPartitions) {
+                participants[index++] = partition;
+            }
+            if (witness != null) {
+                participants[index] = witness.partition();
+                Arrays.sort(participants);
+            }
+            this.tally = new VoteTally(participants.length);
+            this.outstandingCount = participants.length;
         }
 
         void prepare(Map<Integer, ShareEncoder.EncodedShare> shares) {
-            int[] participants = new int[shares.size()];
-            int index = 0;
-            for (int partition : shares.keySet()) {
-                participants[index++] = partition;
-            }
+
             long byteCount = 0;
             for (ShareEncoder.EncodedShare share : shares.values()) {
                 byteCount += share.mutations().length + share.conditions().length;
@@ -269,7 +316,7 @@ public final class CommitCoordinator {
                     ((byteCount - BASE_DELAY_BYTES) / BYTES_PER_DELAY_MILLI));
             long attemptTimeoutNanos = BASE_PREPARE_TIMEOUT_NANOS + TimeUnit.MILLISECONDS.toNanos(sizeDelayMillis);
             long remainingNanos = request.deadlineNanos() - startNanos;
-            long fenceNanos = Math.min(MAX_FENCE_NANOS, remainingNanos / FENCE_TIME_DIVISOR);
+
             int recoveryDelayMillis = BASE_RECOVERY_DELAY_MILLIS + sizeDelayMillis;
             // The other participants hold their locks meanwhile, so waiting ends well before they start recovery.
             int maxWaitMillis =
@@ -293,7 +340,7 @@ public final class CommitCoordinator {
                                         record,
                                         maxWaitMillis,
                                         request.returnsIntents()),
-                                request.deadlineNanos() - fenceNanos,
+                                getVoteDeadlineNanos(),
                                 attemptTimeoutNanos,
                                 TransactionMethods.PrepareResponse::toRedirect)
                         .whenComplete((response, error) -> {
@@ -305,6 +352,56 @@ public final class CommitCoordinator {
                             }
                         });
             });
+        }
+
+        private long getVoteDeadlineNanos() {
+            return request.deadlineNanos()
+                    - Math.min(MAX_FENCE_NANOS, (request.deadlineNanos() - startNanos) / FENCE_TIME_DIVISOR);
+        }
+
+        /** Only this attempt confirms the transaction, so until then it may abort it without asking the witness. */
+        private void collectWitnessVote(Witness voter) {
+            OptionalLong commitTimestamp = tally.findTimestampOfOthers();
+            if (commitTimestamp.isEmpty()) {
+                onResponse(
+                        voter.partition(),
+                        Objects.requireNonNullElseGet(
+                                tally.getDecision(),
+                                () -> new TransactionStatus.Aborted(
+                                        AbortReason.UNAVAILABLE,
+                                        "The transaction was aborted, because " + unknownCause,
+                                        null)));
+                return;
+            }
+            voter.check().findRejection(commitTimestamp.getAsLong()).thenAccept(rejection -> {
+                if (rejection == null) {
+                    confirmCommit(voter.partition(), commitTimestamp.getAsLong());
+                } else {
+                    onResponse(voter.partition(), rejection);
+                }
+            });
+        }
+
+        private void confirmCommit(int partition, long commitTimestamp) {
+            ConfirmRequest confirm = new ConfirmRequest(
+                    partition,
+                    view.getEpoch(request.startTimestamp()),
+                    key,
+                    commitTimestamp,
+                    Arrays.stream(participants).boxed().toList());
+            router.callLeader(
+                            partition,
+                            TransactionMethods.CONFIRM,
+                            confirm,
+                            getVoteDeadlineNanos(),
+                            TransactionStatus::toRedirect)
+                    .whenComplete((status, error) -> {
+                        if (error == null) {
+                            onResponse(partition, status);
+                        } else {
+                            fenceParticipant(partition);
+                        }
+                    });
         }
 
         private void fenceParticipant(int partition) {
@@ -326,12 +423,17 @@ public final class CommitCoordinator {
                 prepared.add(new Voter(partition, router.getLeader(partition)));
             }
             if (tally.getDecision() instanceof TransactionStatus.Committed committed) {
-                latency.recordCommit(startNanos, loop.getNanos());
+                if (witness == null) {
+                    // The estimate refuses requests with little time left, and most of them need one round.
+                    latency.recordCommit(startNanos, loop.getNanos());
+                }
                 result.complete(new CommitResult.Committed(committed.commitTimestamp(), sendCommit(committed)));
             } else if (tally.getDecision() instanceof TransactionStatus.Aborted aborted) {
                 sendDecision(ResolveRequest.ABORTED);
-                result.complete(
-                        new CommitResult.Aborted(aborted.reason(), aborted.message(), aborted.failedCondition()));
+                if (witness == null || outstandingCount == 0) {
+                    result.complete(
+                            new CommitResult.Aborted(aborted.reason(), aborted.message(), aborted.failedCondition()));
+                }
             } else if (outstandingCount == 0) {
                 result.complete(new CommitResult.Unknown(
                         "The outcome of transaction=%016x is unknown, because %s".formatted(key.id(), unknownCause)));
@@ -340,6 +442,9 @@ public final class CommitCoordinator {
                     || (status instanceof TransactionStatus.Aborted vote && vote.reason() == AbortReason.READ_LOCKED);
             if (!allowsRepetition || outstandingCount == 0) {
                 hasOnlyReadLockRejections.complete(allowsRepetition);
+            }
+            if (witness != null && outstandingCount == 1) {
+                collectWitnessVote(witness);
             }
         }
 

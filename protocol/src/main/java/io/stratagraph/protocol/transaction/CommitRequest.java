@@ -44,4 +44,17 @@ public record CommitRequest(
             long deadlineNanos) {
         this(startTimestamp, schemaVersion, mutations, conditions, List.of(), deadlineNanos, false);
     }
+
+    /** Returns this request with {@code newConditions}, and without searches. */
+    public CommitRequest withOnlyConditions(List<ReadCondition> newConditions) {
+        return new CommitRequest(
+                startTimestamp,
+                schemaVersion,
+                mutations,
+                newConditions,
+                List.of(),
+                deadlineNanos,
+                returnsIntents,
+                origin);
+    }
 }

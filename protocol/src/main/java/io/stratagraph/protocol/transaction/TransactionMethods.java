@@ -5,6 +5,7 @@ import io.stratagraph.model.codec.Codec;
 import io.stratagraph.protocol.cluster.PartitionRouter;
 import io.stratagraph.runtime.RpcMethod;
 import io.stratagraph.runtime.work.WorkClass;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,12 @@ public final class TransactionMethods {
                     47, "transaction.releaseAdvisoryLock", AdvisoryLock.class, Void.class)
             .withWorkClass(WorkClass.COMMIT)
             .withPartition(AdvisoryLock::partition);
+
+    /** Replicates the commit at a witness, unless that has been fenced. From feature version 4. */
+    public static final RpcMethod<ConfirmRequest, TransactionStatus> CONFIRM = RpcMethod.of(
+                    105, "transaction.confirm", ConfirmRequest.class, TransactionStatus.class)
+            .withWorkClass(WorkClass.COMMIT)
+            .withPartition(ConfirmRequest::partition);
 
     private TransactionMethods() {}
 
@@ -110,4 +117,13 @@ public final class TransactionMethods {
 
     /** Names the participant and the attempt for {@link #FENCE}. */
     public record FenceRequest(int partition, TransactionKey key) {}
+
+    /**
+     * Commits a transaction whose other participants all have a prepare record.
+     *
+     * @param commitTimestamp the highest of their votes
+     * @param participants as in their records, so with {@code partition}
+     */
+    public record ConfirmRequest(
+            int partition, long epoch, TransactionKey key, long commitTimestamp, List<Integer> participants) {}
 }

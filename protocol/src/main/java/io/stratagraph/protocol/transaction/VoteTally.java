@@ -1,5 +1,6 @@
 package io.stratagraph.protocol.transaction;
 
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A transaction is committed exactly when every participant has a prepare record, at the highest {@code
  * minCommitTimestamp}. It is aborted exactly when some participant has an abort record instead. A participant never
  * replaces one by the other on its own, so every server that decides reaches the same decision. A missing response proves
- * nothing.
+ * nothing. A {@link Witness} never has a prepare record, so its transaction is committed exactly when it reports that.
  */
 final class VoteTally {
     private final int participantCount;
@@ -35,6 +36,13 @@ final class VoteTally {
             case TransactionStatus.Committed _, TransactionStatus.Aborted _ -> decision = status;
             case TransactionStatus.NoRecord _, TransactionStatus.NotLeader _ -> {}
         }
+    }
+
+    /** Returns the highest {@code minCommitTimestamp} if every participant but one has a prepare record. */
+    OptionalLong findTimestampOfOthers() {
+        return decision == null && preparedCount == participantCount - 1
+                ? OptionalLong.of(commitTimestamp)
+                : OptionalLong.empty();
     }
 
     /** Returns {@link TransactionStatus.Committed} or {@link TransactionStatus.Aborted}, or null while undecided. */

@@ -56,6 +56,9 @@ final class PartitionServer {
         rpc.register(
                 TransactionMethods.FENCE,
                 (_, request) -> callLeader(request.partition(), leader -> leader.fenceTransaction(request.key())));
+        rpc.register(
+                TransactionMethods.CONFIRM,
+                (_, request) -> callLeader(request.partition(), leader -> leader.confirmTransaction(request)));
         rpc.registerOneWay(TransactionMethods.RESOLVE, (_, request) -> resolve(request));
         rpc.register(
                 TransactionMethods.RESOLVE_WITH_INTENTS,

@@ -6,8 +6,12 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.SlotRange;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.protocol.cluster.Recovery;
+import io.stratagraph.protocol.cluster.RecoveryMethods;
 import io.stratagraph.protocol.transaction.PrepareRecord;
 import io.stratagraph.protocol.transaction.TransactionKey;
+import io.stratagraph.protocol.transaction.TransactionMethods;
+import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.raft.RaftHost;
 import io.stratagraph.raft.RaftOptions;
 import io.stratagraph.raft.host.DefaultRaftHost;
@@ -66,6 +70,26 @@ class PartitionReplicaTest {
 
         cluster.runForMillis(1_000);
         assertThat(readStoredState(PartitionState::getOwnedSlots)).isEqualTo(slots);
+    }
+
+    @Test
+    void witnessCommitsOnlyWhileItServesTheEpoch() {
+        Command earlier = createConfirm(1);
+        Command later = createConfirm(2);
+        RecoveryMethods.Step suspension =
+                new RecoveryMethods.Step(Recovery.FIRST_EPOCH + 1, RecoveryMethods.Status.SUSPENDED, 0, 2);
+
+        applyEntry(() -> {}, earlier, new Command.AdvanceRecovery(suspension), later);
+
+        assertThat(replica.getState().findStatus(new TransactionKey(1, 1)))
+                .isEqualTo(new TransactionStatus.Committed(5, null));
+        assertThat(replica.getState().findStatus(new TransactionKey(2, 1)))
+                .isInstanceOf(TransactionStatus.Aborted.class);
+    }
+
+    private static Command createConfirm(long transactionId) {
+        return new Command.Confirm(new TransactionMethods.ConfirmRequest(
+                0, Recovery.FIRST_EPOCH, new TransactionKey(transactionId, 1), 5, List.of(0, 1)));
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.stratagraph.storage.partition.leader;
 
 import io.stratagraph.protocol.cluster.RecoveryMethods;
 import io.stratagraph.protocol.transaction.TransactionKey;
+import io.stratagraph.protocol.transaction.TransactionMethods.ConfirmRequest;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.storage.partition.read.ReadService;
@@ -11,6 +12,7 @@ import io.stratagraph.storage.partition.state.PartitionState;
 import io.stratagraph.storage.partition.state.TimestampSamples;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +80,8 @@ public final class PartitionLeader {
                 case Command.Prepare prepare ->
                     prepares.onVoteApplied(prepare.transaction().getRecord().key(), intentStart);
                 case Command.Fence fence -> prepares.onVoteApplied(fence.key(), intentStart);
+                case Command.Confirm confirm ->
+                    prepares.onVoteApplied(confirm.request().key(), intentStart);
                 case Command.Resolve resolve -> resolutions.onResolveApplied(resolve, intentStart);
                 case Command.ExtendLease lease -> term.clock.onLeaseApplied(lease.timestamp());
                 case Command.RaiseWatermark watermark -> continueClaimExpiry(watermark);
@@ -103,11 +107,20 @@ public final class PartitionLeader {
         }
     }
 
-    /** After a restart, a missing record may be on a newer disk. So the caller repeats the fence until the partition is suspended. */
     public CompletableFuture<TransactionStatus> fenceTransaction(TransactionKey key) {
+        return voteUnlessRestarted(key, () -> prepares.fence(key));
+    }
+
+    public CompletableFuture<TransactionStatus> confirmTransaction(ConfirmRequest request) {
+        return voteUnlessRestarted(request.key(), () -> prepares.confirm(request));
+    }
+
+    /** After a restart, a missing record may be on a newer disk. So the caller repeats its request until the partition is suspended. */
+    private CompletableFuture<TransactionStatus> voteUnlessRestarted(
+            TransactionKey key, Supplier<CompletableFuture<TransactionStatus>> vote) {
         return isRestarted() && term.state.findStatus(key) == null
                 ? CompletableFuture.completedFuture(new TransactionStatus.NotLeader(term.getLeaderHint()))
-                : prepares.fence(key);
+                : vote.get();
     }
 
     private boolean isRestarted() {

@@ -6,6 +6,7 @@ import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.transaction.AbortReason;
 import io.stratagraph.protocol.transaction.PrepareRecord;
 import io.stratagraph.protocol.transaction.TransactionKey;
+import io.stratagraph.protocol.transaction.TransactionMethods.ConfirmRequest;
 import io.stratagraph.protocol.transaction.TransactionMethods.PrepareRequest;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.protocol.transaction.TransactionStatus.Aborted;
@@ -29,7 +30,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leader's vote on each transaction: it turns a prepare or a fence into one command, and responds from the state after
+ * A leader's vote on each transaction: it turns a prepare, a confirmation or a fence into one command, and responds from the state after
  * that command is applied. A rejection is replicated too, so it is final whatever copies of the prepare are under way.
  *
  * <p>Validation, the choice of {@code minCommitTimestamp} and locking happen in one step of the loop.
@@ -96,6 +97,23 @@ public final class PrepareService {
         return known != null
                 ? known
                 : reject(key, openVote(key), AbortReason.UNAVAILABLE, "did not receive the prepare in time");
+    }
+
+    /** Votes as the witness of a transaction. */
+    CompletableFuture<TransactionStatus> confirm(ConfirmRequest request) {
+        CompletableFuture<TransactionStatus> known = findResponse(request.key());
+        if (known != null) {
+            return known;
+        }
+        term.context.metrics().prepares.increment();
+        Vote vote = openVote(request.key());
+        if (!term.getProposedFeatureVersion().hasSearchRefresh()) {
+            // A timestamp brings the current map.
+            term.clock.fetchTimestamp();
+            return reject(request.key(), vote, AbortReason.UNAVAILABLE, "has not yet adopted feature version 4");
+        }
+        term.batcher.append(new Command.Confirm(request));
+        return vote.response;
     }
 
     /** Reports the vote on {@code key}, whose command was applied when the intent log ended at {@code intentStart}. */

@@ -10,6 +10,7 @@ import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.cluster.RecoveryMethods;
 import io.stratagraph.protocol.transaction.AbortReason;
 import io.stratagraph.protocol.transaction.TransactionKey;
+import io.stratagraph.protocol.transaction.TransactionMethods.ConfirmRequest;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -26,7 +27,8 @@ public sealed interface Command
                 Command.AdvanceRecovery,
                 Command.NarrowSlots,
                 Command.MarkFeed,
-                Command.TrimFeed {
+                Command.TrimFeed,
+                Command.Confirm {
     int FORMAT_VERSION = 1;
 
     /** Creates a prepare record, or commits a transaction with a single participant, unless it has a record. */
@@ -75,6 +77,9 @@ public sealed interface Command
 
     /** Discards the feed log through its last mark at or before {@code position}. */
     record TrimFeed(long position) implements Command {}
+
+    /** Creates the commit record of a witness, or an abort record if it does not serve the epoch, unless the transaction has a record. */
+    record Confirm(ConfirmRequest request) implements Command {}
 
     /** The encoding of log entries. */
     final class Entries {

@@ -37,7 +37,7 @@ public final class PartitionMetrics {
                 .description("Read requests that were refused")
                 .register(registry);
         prepares = Counter.builder("stratagraph.storage.prepares")
-                .description("Prepare requests")
+                .description("Prepare requests, and confirmations at a witness")
                 .register(registry);
         recoveries = Counter.builder("stratagraph.storage.recoveries")
                 .description("Transactions that storage set out to finish for a front server")

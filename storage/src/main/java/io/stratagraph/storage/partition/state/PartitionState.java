@@ -11,6 +11,7 @@ import io.stratagraph.protocol.cluster.RecoveryMethods;
 import io.stratagraph.protocol.transaction.AbortReason;
 import io.stratagraph.protocol.transaction.PrepareRecord;
 import io.stratagraph.protocol.transaction.TransactionKey;
+import io.stratagraph.protocol.transaction.TransactionMethods.ConfirmRequest;
 import io.stratagraph.protocol.transaction.TransactionMethods.ResolveRequest;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.raft.UnanimousElection;
@@ -105,6 +106,7 @@ public final class PartitionState implements AutoCloseable {
                     outcomes.addAbort(fence.key(), fence.reason());
                 }
             }
+            case Command.Confirm confirm -> applyConfirm(confirm.request());
             case Command.ExtendLease lease -> leaseTimestamp = Math.max(leaseTimestamp, lease.timestamp());
             case Command.RaiseWatermark watermark -> {
                 lowWatermark = Math.max(lowWatermark, watermark.timestamp());
@@ -232,6 +234,21 @@ public final class PartitionState implements AutoCloseable {
         }
     }
 
+    /** A witness has no pending transaction for which a new epoch would wait, so it must not commit once it has reported its digests. */
+    private void applyConfirm(ConfirmRequest request) {
+        if (!admitRecord(request.key())) {
+            return;
+        }
+        if (epochState.servesEpoch(request.epoch())) {
+            recordCommit(
+                    request.key(),
+                    request.commitTimestamp(),
+                    request.participants().stream().mapToInt(Integer::intValue).toArray());
+        } else {
+            outcomes.addAbort(request.key(), AbortReason.EXPIRED);
+        }
+    }
+
     /** Returns whether the attempt may get its first record now. */
     private boolean admitRecord(TransactionKey key) {
         if (!mayGetRecord(key)) {
@@ -277,8 +294,12 @@ public final class PartitionState implements AutoCloseable {
             long floor = Math.min(transaction.getMinCommitTimestamp(), prepared.getLowestVote()) - 1;
             feedLog.appendCommit(version, floor, record);
         }
-        outcomes.addCommit(record.key(), commitTimestamp, record.participants());
-        epochState.recordCommit(transaction.getId(), record.participants());
+        recordCommit(record.key(), commitTimestamp, record.participants());
+    }
+
+    private void recordCommit(TransactionKey key, long commitTimestamp, int[] participants) {
+        outcomes.addCommit(key, commitTimestamp, participants);
+        epochState.recordCommit(key.id(), participants);
         highestCommitTimestamp = Math.max(highestCommitTimestamp, commitTimestamp);
     }
 
