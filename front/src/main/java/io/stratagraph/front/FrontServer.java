@@ -105,8 +105,8 @@ public final class FrontServer implements AutoCloseable {
                 file.startRecording();
             }
         }
-        TransactionManager transactions =
-                new TransactionManager(runtime, view, options.forwardsIntents(), options.readPolicy());
+        TransactionManager transactions = new TransactionManager(
+                runtime, view, options.forwardsIntents(), options.readPolicy(), options.searchRefreshPolicy());
         Map<String, AdminOperation> operations = AdminOperations.create(runtime, view, transactions).stream()
                 .collect(Collectors.toMap(AdminOperation::name, operation -> operation));
         RequestDispatcher dispatcher =

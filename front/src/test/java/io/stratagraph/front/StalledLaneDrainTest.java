@@ -14,6 +14,7 @@ import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.process.NettyRuntime;
 import io.stratagraph.runtime.process.ProcessRuntime;
 import io.stratagraph.runtime.process.RuntimeOptions;
+import io.stratagraph.transaction.SearchRefreshPolicy;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -79,7 +80,8 @@ class StalledLaneDrainTest {
                         ServerOptions.DEFAULT_SLOW_QUERY_THRESHOLD,
                         ServerOptions.DEFAULT_MAX_CONNECTIONS,
                         false,
-                        ReadPolicy.LEADER));
+                        ReadPolicy.LEADER,
+                        SearchRefreshPolicy.OFF));
         server.start(CompletableFuture.completedFuture(null));
         return server;
     }

@@ -3,6 +3,7 @@ package io.stratagraph.server;
 import io.stratagraph.front.server.ServerOptions;
 import io.stratagraph.front.server.access.AccessOptions;
 import io.stratagraph.protocol.cluster.ReadPolicy;
+import io.stratagraph.transaction.SearchRefreshPolicy;
 import java.time.Duration;
 import picocli.CommandLine.Option;
 
@@ -36,6 +37,16 @@ final class FrontOptions {
             description = "Send each commit's index updates to the index replicas ahead of their own pull.")
     private boolean forwardsIntents;
 
+    /**
+     * A write that searched a non-unique index then votes in the partitions of its keys and one more, instead of in all. Off because the
+     * protocol is new, and no independent fault test has attacked it yet. Turn it on above 16 partitions, if such writes are frequent.
+     * See journal/decisions/search-refresh.md.
+     */
+    @Option(
+            names = "--search-refresh",
+            description = "Validate the index searches of a write by repeating them, instead of in every partition.")
+    private boolean refreshesSearches;
+
     /** {@link ReadPolicy#ZONE} says what it gains and costs. */
     @Option(
             names = "--read-policy",
@@ -53,6 +64,7 @@ final class FrontOptions {
                 Duration.ofMillis(slowQueryMillis),
                 maxConnections,
                 forwardsIntents,
-                readPolicy);
+                readPolicy,
+                refreshesSearches ? SearchRefreshPolicy.LARGE_CLUSTERS : SearchRefreshPolicy.OFF);
     }
 }

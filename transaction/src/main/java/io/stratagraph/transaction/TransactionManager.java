@@ -62,6 +62,7 @@ public final class TransactionManager {
     private final ClusterView view;
     private final ReadBatcher batcher;
     private final CommitCoordinator coordinator;
+    private final SearchingCommits searchingCommits;
     private final ContendedWrites contendedWrites;
     private final UniqueEdgeCheck uniqueEdgeCheck = new UniqueEdgeCheck();
     private final IndexClient indexClient;
@@ -72,11 +73,16 @@ public final class TransactionManager {
     private final Counter retryCounter;
 
     public TransactionManager(NodeRuntime runtime, ClusterView view) {
-        this(runtime, view, false, ReadPolicy.LEADER);
+        this(runtime, view, false, ReadPolicy.LEADER, SearchRefreshPolicy.OFF);
     }
 
     /** With {@code forwardsIntents}, each commit also sends its intent records to the index replicas. */
-    public TransactionManager(NodeRuntime runtime, ClusterView view, boolean forwardsIntents, ReadPolicy readPolicy) {
+    public TransactionManager(
+            NodeRuntime runtime,
+            ClusterView view,
+            boolean forwardsIntents,
+            ReadPolicy readPolicy,
+            SearchRefreshPolicy refreshPolicy) {
         this.indexClient = new IndexClient(runtime, view);
         this.forwardsIntents = forwardsIntents;
         this.loop = runtime.getLoop();
@@ -85,6 +91,7 @@ public final class TransactionManager {
         this.view = view;
         this.batcher = new ReadBatcher(runtime, view, readPolicy);
         this.coordinator = new CommitCoordinator(runtime, view);
+        this.searchingCommits = new SearchingCommits(runtime, view, coordinator, indexClient, refreshPolicy);
         this.contendedWrites = new ContendedWrites(runtime, view, this);
         MeterRegistry registry = runtime.getMeterRegistry();
         this.keyReadCounter = Counter.builder("stratagraph.front.key.reads")
@@ -241,7 +248,10 @@ public final class TransactionManager {
                 transaction.getContext().getDeadlineNanos(),
                 forwardsIntents,
                 createOrigin(transaction));
-        return coordinator.commit(request).thenAccept(result -> {
+        CompletableFuture<CommitResult> commit = request.searches().isEmpty()
+                ? coordinator.commit(request)
+                : searchingCommits.commit(transaction, request);
+        return commit.thenAccept(result -> {
             switch (result) {
                 case CommitResult.Committed committed -> {
                     commitCounter.increment();

@@ -2,6 +2,7 @@ package io.stratagraph.front.server;
 
 import io.stratagraph.front.server.access.AccessOptions;
 import io.stratagraph.protocol.cluster.ReadPolicy;
+import io.stratagraph.transaction.SearchRefreshPolicy;
 import java.time.Duration;
 
 /**
@@ -20,7 +21,8 @@ public record ServerOptions(
         Duration slowQueryThreshold,
         int maxConnections,
         boolean forwardsIntents,
-        ReadPolicy readPolicy) {
+        ReadPolicy readPolicy,
+        SearchRefreshPolicy searchRefreshPolicy) {
 
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
     public static final Duration DEFAULT_SLOW_QUERY_THRESHOLD = Duration.ofSeconds(1);

@@ -2,6 +2,7 @@ package io.stratagraph.model.query;
 
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.graph.VertexRecord;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,11 @@ public final class TermFilter {
 
     public String getKey() {
         return key;
+    }
+
+    /** Returns the parameters of the search, apart from its label. */
+    public Map<String, String> toParameters() {
+        return Map.of("property", key, mode, operand);
     }
 
     /** Returns an {@link IpNetwork} or a {@link WordMatcher}. */

@@ -25,6 +25,7 @@ import io.stratagraph.runtime.process.ProcessRuntime;
 import io.stratagraph.runtime.process.RuntimeOptions;
 import io.stratagraph.storage.StorageNode;
 import io.stratagraph.storage.partition.state.PartitionOptions;
+import io.stratagraph.transaction.SearchRefreshPolicy;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -150,7 +151,8 @@ final class PrivateCluster implements AutoCloseable {
                 ServerOptions.DEFAULT_SLOW_QUERY_THRESHOLD,
                 ServerOptions.DEFAULT_MAX_CONNECTIONS,
                 false,
-                ReadPolicy.LEADER);
+                ReadPolicy.LEADER,
+                SearchRefreshPolicy.OFF);
         return new FrontServer(
                 List.of(process.createRuntime(name, null)), createConfig(name, NodeRole.FRONT, FREE_PORT), options);
     }

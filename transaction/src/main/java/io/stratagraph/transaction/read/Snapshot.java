@@ -112,6 +112,11 @@ public final class Snapshot {
         return view.getSnapshotTimestamp().thenApply(latest -> new Snapshot(view, batcher, latest, context, counters));
     }
 
+    /** Returns the snapshot at {@code otherTimestamp}. That may be the vote of a participant, which is no issued timestamp. */
+    public Snapshot openAt(long otherTimestamp, RequestContext otherContext) {
+        return new Snapshot(view, batcher, otherTimestamp, otherContext, new ReadCounters());
+    }
+
     /** Returns, for each of {@code ids}, its record or null if it is absent or does not match. */
     public CompletableFuture<List<@Nullable VertexRecord>> readVertices(List<ElementId> ids, VertexQuery query) {
         return readRecords(ids, query, null);

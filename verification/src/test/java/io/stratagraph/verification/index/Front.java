@@ -40,6 +40,7 @@ import io.stratagraph.simulation.Simulation;
 import io.stratagraph.transaction.AbortedException;
 import io.stratagraph.transaction.GraphReader;
 import io.stratagraph.transaction.GraphTransaction;
+import io.stratagraph.transaction.SearchRefreshPolicy;
 import io.stratagraph.transaction.TransactionManager;
 import io.stratagraph.transaction.VertexSearch;
 import io.stratagraph.transaction.expiry.ExpiryNotices;
@@ -72,12 +73,17 @@ public final class Front {
     final NodeRuntime runtime;
     final TransactionManager transactions;
 
-    Front(Simulation simulation, SimulatedNode node, NodeConfig config, boolean forwardsIntents) {
+    Front(
+            Simulation simulation,
+            SimulatedNode node,
+            NodeConfig config,
+            boolean forwardsIntents,
+            SearchRefreshPolicy refreshPolicy) {
         this.simulation = simulation;
         this.node = node;
         runtime = node.start();
         view = new ClusterView(runtime, config);
-        transactions = new TransactionManager(runtime, view, forwardsIntents, ReadPolicy.LEADER);
+        transactions = new TransactionManager(runtime, view, forwardsIntents, ReadPolicy.LEADER, refreshPolicy);
         run(view::getTimestamp);
     }
 

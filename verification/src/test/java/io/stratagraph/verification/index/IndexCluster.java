@@ -19,6 +19,7 @@ import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.simulation.Simulation;
 import io.stratagraph.storage.StorageNode;
 import io.stratagraph.storage.partition.state.PartitionOptions;
+import io.stratagraph.transaction.SearchRefreshPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -102,9 +103,13 @@ public final class IndexCluster {
     }
 
     Front addFront(boolean forwardsIntents, LoopConditions conditions) {
+        return addFront(forwardsIntents, conditions, SearchRefreshPolicy.OFF);
+    }
+
+    Front addFront(boolean forwardsIntents, LoopConditions conditions, SearchRefreshPolicy refreshPolicy) {
         SimulatedNode node = simulation.addNode("front" + ++frontCount);
         node.setLoopConditions(conditions);
-        return new Front(simulation, node, createConfig(node, NodeRole.FRONT), forwardsIntents);
+        return new Front(simulation, node, createConfig(node, NodeRole.FRONT), forwardsIntents, refreshPolicy);
     }
 
     public SimulatedNode getLeader(int partitionId) {

@@ -12,6 +12,7 @@ import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.storage.StorageNode;
+import io.stratagraph.transaction.SearchRefreshPolicy;
 import io.stratagraph.transaction.TransactionManager;
 import io.stratagraph.transaction.expiry.ExpiryOptions;
 import io.stratagraph.transaction.expiry.ExpirySweeper;
@@ -165,7 +166,10 @@ public final class ClusterNode {
         ClusterView view = new ClusterView(runtime, config);
         DecommissionedNodesFile.loadInto(runtime, view).startRecording();
         front = new FrontProcess(
-                runtime, view, new TransactionManager(runtime, view, layout.forwardsIntents(), layout.readPolicy()));
+                runtime,
+                view,
+                new TransactionManager(
+                        runtime, view, layout.forwardsIntents(), layout.readPolicy(), drawRefreshPolicy()));
         PeerMonitor peerMonitor = new PeerMonitor(runtime, view);
         view.start(() -> new NodeStatus(view.isReady(), List.of(), 0, List.of(), 0, 0, peerMonitor.getFailingLinks()));
         new ExpirySweeper(
@@ -175,5 +179,10 @@ public final class ClusterNode {
                         new ExpiryOptions(EXPIRY_POLL_INTERVAL, random.nextInt(1, 9), random.nextInt(3)))
                 .start();
         return view::isReady;
+    }
+
+    /** Each process draws its own, so that both protocols for searching writes run at once. */
+    private SearchRefreshPolicy drawRefreshPolicy() {
+        return random.nextInt(3) == 0 ? SearchRefreshPolicy.OFF : SearchRefreshPolicy.ALWAYS;
     }
 }

@@ -33,6 +33,7 @@ public final class CommitObserver implements SimulatedNetwork.Interceptor {
                     TransactionMethods.PREPARE,
                     TransactionMethods.RESOLVE,
                     TransactionMethods.RESOLVE_WITH_INTENTS,
+                    TransactionMethods.CONFIRM,
                     TransactionMethods.FENCE)
             .collect(Collectors.toMap(RpcMethod::id, method -> method));
 
@@ -41,6 +42,9 @@ public final class CommitObserver implements SimulatedNetwork.Interceptor {
         private int participantCount;
         private long commitTimestamp;
         private boolean isAborted;
+
+        /** 0 unless a witness was asked to commit it. */
+        private int confirmNumber;
     }
 
     private final Map<Long, Transaction> transactions = new HashMap<>();
@@ -48,6 +52,7 @@ public final class CommitObserver implements SimulatedNetwork.Interceptor {
     private final Map<Long, PrepareRecord> undecided = new LinkedHashMap<>();
 
     private final Set<Long> ignoredIds = new HashSet<>();
+    private int confirmCount;
     private long firstCheckedEpoch = Recovery.FIRST_EPOCH;
 
     /** Forgets all transactions so far, and ignores later ones with a snapshot from before {@code epoch}. */
@@ -76,6 +81,13 @@ public final class CommitObserver implements SimulatedNetwork.Interceptor {
                         prepare.record().key().id(),
                         prepare.partition(),
                         response instanceof TransactionMethods.PrepareResponse vote ? vote.status() : null);
+            }
+            case TransactionMethods.ConfirmRequest confirm -> {
+                Transaction transaction = getTransaction(confirm.key().id());
+                if (transaction.confirmNumber == 0) {
+                    transaction.confirmNumber = ++confirmCount;
+                }
+                observeStatus(confirm.key().id(), confirm.partition(), response);
             }
             case TransactionMethods.FenceRequest fence ->
                 observeStatus(fence.key().id(), fence.partition(), response);
@@ -110,6 +122,14 @@ public final class CommitObserver implements SimulatedNetwork.Interceptor {
         }
         long commitTimestamp = getTransaction(transactionId).commitTimestamp;
         return commitTimestamp == 0 ? null : new Version(commitTimestamp, transactionId);
+    }
+
+    /**
+     * Orders the commits with one timestamp before their ids do. A transaction that repeats its searches at that timestamp follows all
+     * that it has seen there: those without a witness, and those that were confirmed before it.
+     */
+    int getTieRank(long transactionId) {
+        return getTransaction(transactionId).confirmNumber;
     }
 
     private void observePrepare(PrepareRecord record) {

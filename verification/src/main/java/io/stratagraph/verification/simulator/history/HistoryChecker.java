@@ -35,7 +35,11 @@ public final class HistoryChecker {
     public void check() {
         checkOutcomes();
         checkRealTimeOrder();
-        new SerialReplay(history.getAttemptsSince(baseline.epoch()), this::isCommitted, commits::findVersion)
+        new SerialReplay(
+                        history.getAttemptsSince(baseline.epoch()),
+                        this::isCommitted,
+                        commits::findVersion,
+                        commits::getTieRank)
                 .run(baseline.toModel());
     }
 

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,10 @@ final class SerialReplay {
     private final Set<Attempt> lastAttempts;
 
     SerialReplay(
-            List<Attempt> attempts, Predicate<Attempt> isCommitted, Function<Attempt, @Nullable Version> versions) {
+            List<Attempt> attempts,
+            Predicate<Attempt> isCommitted,
+            Function<Attempt, @Nullable Version> versions,
+            LongToIntFunction tieRanks) {
         Map<Request, Attempt> lastByRequest = new HashMap<>();
         for (Attempt attempt : attempts) {
             lastByRequest.put(attempt.getRequest(), attempt);
@@ -60,6 +64,7 @@ final class SerialReplay {
         lastAttempts = new HashSet<>(lastByRequest.values());
         events.sort(Comparator.comparingLong(Event::timestamp)
                 .thenComparing(Event::isSnapshot)
+                .thenComparingInt(event -> event.isSnapshot() ? 0 : tieRanks.applyAsInt(event.transactionId()))
                 .thenComparingLong(Event::transactionId));
     }
 

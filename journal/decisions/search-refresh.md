@@ -1,0 +1,41 @@
+# Searching writes with few participants
+
+**Problem.** A write that searched a non-unique index prepared in every partition. An upsert by phone therefore sent as many prepares as the
+cluster has partitions, and depended on every leader for the whole commit. Splits would make that worse with each step.
+
+**Decision.** With `--search-refresh`, the write prepares only its keys, repeats its searches at the commit timestamp, and commits at a witness
+([Transactions](../../docs/transactions.md#search-refresh)). The switch stays off until a fault test by somebody who did not write the protocol has passed.
+
+Votes per upsert, with 32 in flight on three storage nodes. The host was overloaded, so only the counts are evidence. No request failed.
+
+| Partitions | By id | By unique value | By phone, with the switch |
+| --- | --- | --- | --- |
+| 6 | 1.0 | 1.8 | 6.0, below the threshold |
+| 24 | 1.0 | 2.0 | 3.0 |
+| 96 | 1.0 | 2.0 | 3.0 |
+
+The three are the vertex, the claim of the upsert guard and the witness. The threshold of 16 partitions without keys is an estimate, and was not measured.
+
+| Option | Why not |
+| --- | --- |
+| Repeat the search before the prepare | Two writes can miss each other. It is the deliberate bug `refresh-before-prepare` |
+| No witness | Recovery commits a write whose searches were never repeated |
+| A guard key in the slot of each indexed value | Every blind write of that value would join it, and frequent values would be hot keys |
+| Record each search's plan and hits | Planning again from the conditions needs no state, and a batch of equal searches is already merged into one. The tested keys of a result are read again at the transaction's snapshot, which also tells an unread vertex at the bound of an ordered search from a new one |
+| Fence the witness to abort | Only the coordinator confirms, so it can abort without that round, also when a prepare has no response |
+| Count failed refreshes across runs of the request | `g.tx()` has one run, and would fail where it succeeds today. The attempts are within one commit instead |
+
+## Commits with equal timestamps
+
+The protocol was checked in a model whose writes only add matches. With removals, ties matter. Let W add a match, and U remove it at the timestamp of
+the searching write T. The refresh sees U, so T follows U in the serial order. If both overwrite a property without reading it, the higher
+transaction id wins, which may put T before U. So T also validates and locks the keys that it writes, and ties with nothing that conflicts with it.
+The simulator orders a tie by the time of confirmation. Without those locks it reports a violation (`refresh-writes-blindly`).
+
+Committing at a newly issued timestamp would avoid ties with other writes, but costs a round trip, and the requests of one lane share timestamps.
+
+## Two refreshes that wait for each other
+
+Two writes that add a match for each other, with equal votes, both wait. A fixed timeout would end both, so it is drawn from 50 to 100 ms. In the
+first test the two draws were 1.6 ms apart, both aborted, and both retried with their old timestamp. They tied again, and one went on to every
+partition. A further attempt therefore takes a new timestamp first.

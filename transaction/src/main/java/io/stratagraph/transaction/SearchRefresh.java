@@ -1,0 +1,220 @@
+package io.stratagraph.transaction;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.ReadCondition;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.PropertyOrder;
+import io.stratagraph.model.query.SearchCondition;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.transaction.read.Snapshot;
+import io.stratagraph.transaction.search.IndexClient;
+import io.stratagraph.transaction.search.SearchCursor;
+import io.stratagraph.transaction.search.SearchPlan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The index searches of one transaction, repeated at exactly its commit timestamp while it is prepared. They are reads like any other:
+ * they wait for the pending writes of their candidates, and make later writes commit above that timestamp.
+ *
+ * <p>The vertices that the transaction writes are skipped, since their reads would wait for the transaction itself. {@link
+ * #listAddedConditions} covers them instead.
+ */
+final class SearchRefresh {
+    /** The locks are held while the candidates are read. */
+    private static final int MAX_CANDIDATE_COUNT = 1_000;
+
+    private static final int FIRST_ORDERED_PAGE_SIZE = 16;
+
+    /** The searches have more than {@link #MAX_CANDIDATE_COUNT} candidates. */
+    static final class CandidateLimitException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
+    private record Search(SearchCondition condition, SearchPlan plan, List<String> testedKeys) {
+        /** A vertex with several values may be ordered before the others, so it does not end the range. */
+        boolean isPastBound(VertexRecord vertex) {
+            ReadCondition.AdjacencyRange.Bound bound = condition.bound();
+            return bound != null && vertex.getValues(bound.key()).size() == 1 && !condition.matches(vertex);
+        }
+
+        boolean hasSameTestedValues(VertexRecord vertex, @Nullable VertexRecord earlier) {
+            return earlier != null
+                    && earlier.label().equals(vertex.label())
+                    && testedKeys.stream()
+                            .allMatch(key -> earlier.getValues(key).equals(vertex.getValues(key)));
+        }
+    }
+
+    private final IndexClient indexClient;
+    private final WriteSet writes;
+    private final List<Search> searches;
+
+    private SearchRefresh(IndexClient indexClient, WriteSet writes, List<Search> searches) {
+        this.indexClient = indexClient;
+        this.writes = writes;
+        this.searches = searches;
+    }
+
+    /** Returns null unless an index serves each of {@code conditions}. */
+    static @Nullable SearchRefresh tryPlan(
+            IndexClient indexClient, GraphTransaction transaction, List<SearchCondition> conditions) {
+        List<Search> searches = new ArrayList<>();
+        for (SearchCondition condition : conditions) {
+            SearchPlan plan = planSearch(transaction.finder, condition);
+            if (plan == null) {
+                return null;
+            }
+            // The filters of an ordered search and of a term search include a test for their key.
+            searches.add(new Search(
+                    condition,
+                    plan,
+                    condition.filters().stream()
+                            .map(PropertyFilter::key)
+                            .distinct()
+                            .toList()));
+        }
+        return new SearchRefresh(indexClient, transaction.getWriteState().writes(), searches);
+    }
+
+    private static @Nullable SearchPlan planSearch(VertexFinder finder, SearchCondition condition) {
+        if (condition.findsEdges() || condition.testsEveryKey()) {
+            return null;
+        }
+        if (condition.termFilter() != null) {
+            Map<String, String> parameters =
+                    new HashMap<>(condition.termFilter().toParameters());
+            condition.labels().forEach(label -> parameters.put("label", label));
+            return finder.planTermSearch(parameters).indexPlan;
+        }
+        ReadCondition.AdjacencyRange.Bound bound = condition.bound();
+        VertexSearch search = finder.planSearch(
+                new VertexQuery(condition.labels(), condition.filters(), true, null),
+                bound == null ? null : new PropertyOrder(bound.key(), !bound.isUpper()),
+                bound != null);
+        return search == null ? null : search.indexPlan;
+    }
+
+    /**
+     * Returns what the prepares must validate besides {@code conditions}, for each stored vertex whose properties the transaction writes.
+     *
+     * <ul>
+     *   <li>The tested keys, so that no other write makes the vertex match.
+     *   <li>The written keys. The searches see every commit with the same timestamp, so the transaction follows those in the serial
+     *       order. None of them may then overwrite its values by having a higher transaction id.
+     * </ul>
+     */
+    Set<ReadCondition.Property> listAddedConditions(List<ReadCondition> conditions) {
+        Set<ReadCondition.Property> added = new LinkedHashSet<>();
+        for (VertexChange change : writes.getVertexChanges()) {
+            if (!change.hidesStored()) {
+                Set<String> keys = new LinkedHashSet<>(change.properties.keySet());
+                searches.forEach(search -> keys.addAll(search.testedKeys));
+                keys.forEach(key -> added.add(new ReadCondition.Property(change.id, key)));
+            }
+        }
+        if (!added.isEmpty()) {
+            Map<ElementId, Set<String>> unreadKeys = new HashMap<>();
+            for (ReadCondition condition : conditions) {
+                if (condition instanceof ReadCondition.Property read) {
+                    added.remove(read);
+                } else if (condition instanceof ReadCondition.AllProperties read) {
+                    unreadKeys.put(read.vertex(), new HashSet<>(read.excludedKeys()));
+                }
+            }
+            added.removeIf(read -> {
+                Set<String> keys = unreadKeys.get(read.vertex());
+                return keys != null && !keys.contains(read.key());
+            });
+        }
+        return added;
+    }
+
+    /** Returns whether a search at {@code commitSnapshot} has a result whose tested values are not those at {@code startSnapshot}. */
+    CompletableFuture<Boolean> findPhantom(Snapshot startSnapshot, Snapshot commitSnapshot) {
+        Run run = new Run(startSnapshot, commitSnapshot);
+        return Futures.collectAll(searches.stream().map(run::findPhantom).toList())
+                .thenApply(results -> results.contains(true));
+    }
+
+    private final class Run {
+        private final Snapshot startSnapshot;
+        private final Snapshot commitSnapshot;
+        private int candidateCount;
+
+        Run(Snapshot startSnapshot, Snapshot commitSnapshot) {
+            this.startSnapshot = startSnapshot;
+            this.commitSnapshot = commitSnapshot;
+        }
+
+        CompletableFuture<Boolean> findPhantom(Search search) {
+            SearchCursor cursor = indexClient.openCursor(
+                    search.plan, commitSnapshot.getTimestamp(), search.testedKeys, this::readCandidates);
+            return comparePages(
+                    search,
+                    cursor,
+                    search.condition.bound() == null ? MAX_CANDIDATE_COUNT + 1 : FIRST_ORDERED_PAGE_SIZE);
+        }
+
+        /** Without {@code readsAll}, the result may end before {@code ids} do. */
+        private CompletableFuture<List<@Nullable VertexRecord>> readCandidates(
+                List<ElementId> ids, VertexQuery query, boolean readsAll) {
+            if (candidateCount + ids.size() > MAX_CANDIDATE_COUNT) {
+                return CompletableFuture.failedFuture(new CandidateLimitException());
+            }
+            candidateCount += ids.size();
+            List<ElementId> readIds = ids.stream().filter(id -> !isWritten(id)).toList();
+            return (readsAll
+                            ? commitSnapshot.readVertices(readIds, query)
+                            : commitSnapshot.readLeadingVertices(readIds, query))
+                    .thenApply(records -> {
+                        Iterator<@Nullable VertexRecord> remaining = records.iterator();
+                        List<@Nullable VertexRecord> candidates = new ArrayList<>(ids.size());
+                        for (ElementId id : ids) {
+                            if (!isWritten(id) && !remaining.hasNext()) {
+                                break;
+                            }
+                            candidates.add(isWritten(id) ? null : remaining.next());
+                        }
+                        candidateCount -= ids.size() - candidates.size();
+                        return candidates;
+                    });
+        }
+
+        private boolean isWritten(ElementId id) {
+            return writes.findVertexChange(id) != null;
+        }
+
+        private CompletableFuture<Boolean> comparePages(Search search, SearchCursor cursor, int pageSize) {
+            return cursor.next(pageSize).thenCompose(page -> {
+                List<VertexRecord> hits = page.stream()
+                        .takeWhile(vertex -> !search.isPastBound(vertex))
+                        .toList();
+                boolean isLastPage = page.isEmpty() || hits.size() < page.size() || cursor.isExhausted();
+                return startSnapshot
+                        .readVertices(
+                                hits.stream().map(VertexRecord::id).toList(),
+                                new VertexQuery(List.of(), List.of(), true, search.testedKeys))
+                        .thenCompose(earlier -> {
+                            boolean hasPhantom = IntStream.range(0, hits.size())
+                                    .anyMatch(
+                                            index -> !search.hasSameTestedValues(hits.get(index), earlier.get(index)));
+                            return hasPhantom || isLastPage
+                                    ? CompletableFuture.completedFuture(hasPhantom)
+                                    : comparePages(search, cursor, Math.min(2 * pageSize, MAX_CANDIDATE_COUNT));
+                        });
+            });
+        }
+    }
+}
