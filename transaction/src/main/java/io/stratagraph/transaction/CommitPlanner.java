@@ -37,8 +37,7 @@ final class CommitPlanner {
     private final Snapshot snapshot;
     private final WriteState state;
     private final VertexFinder finder;
-    private final boolean keepsDuplicates;
-    private final boolean requiresFreeClaims;
+    private final WriteOptions options;
     private final SnapshotCache cache;
     private final WriteSet writes;
     private final ReadSet reads;
@@ -54,8 +53,7 @@ final class CommitPlanner {
         this.snapshot = transaction.snapshot;
         this.state = transaction.getWriteState();
         this.finder = transaction.finder;
-        this.keepsDuplicates = transaction.keepsDuplicates;
-        this.requiresFreeClaims = transaction.requiresFreeClaims;
+        this.options = transaction.options;
         this.cache = state.cache();
         this.writes = state.writes();
         this.reads = state.reads();
@@ -265,7 +263,7 @@ final class CommitPlanner {
         for (PropertyValue property : newValues) {
             List<ClaimKey> roundedClaims = UniqueLookups.listRoundedClaims(index, property.value());
             if (!roundedClaims.isEmpty()
-                    && !keepsDuplicates
+                    && !options.keepsDuplicates()
                     && (checksOldValues
                             || oldValues.stream().noneMatch(old -> old.value().equals(property.value())))) {
                 roundedChecks.add(new RoundedUniqueCheck(index, vertex, property.value(), roundedClaims));
@@ -275,7 +273,7 @@ final class CommitPlanner {
             claims.claimRespelledValues(
                     index, vertex, oldValues, newValues, snapshot.getSchema().isRebuild(index));
         }
-        if (index.needsRebuild() && index.isReadyAt(snapshot.getTimestamp()) && !keepsDuplicates) {
+        if (index.needsRebuild() && index.isReadyAt(snapshot.getTimestamp()) && !options.keepsDuplicates()) {
             literalCheck = Objects.requireNonNullElseGet(literalCheck, LiteralUniqueCheck::new);
             literalCheck.replaceValues(index, vertex, oldValues, newValues);
         }
@@ -292,7 +290,7 @@ final class CommitPlanner {
     private CompletableFuture<List<Mutation>> planClaims() {
         CompletableFuture<?> checks = Futures.collectAll(
                 roundedChecks.stream().map(check -> check.checkOwners(state)).toList());
-        return state.planClaims(claims, keepsDuplicates && !requiresFreeClaims)
+        return state.planClaims(claims, options.duplicates() == WriteOptions.Duplicates.KEEP)
                 .thenCombine(checks, (claimMutations, _) -> {
                     mutations.addAll(claimMutations);
                     mutations.addAll(writes.getExplicitMutations());

@@ -14,6 +14,7 @@ import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.transaction.GraphTransaction.Mode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -68,6 +69,9 @@ final class ContendedWrites {
 
         /** Returns false if the request needs a transaction of its own. */
         boolean isCombinable();
+
+        /** Returns the default options if the request is combinable. */
+        WriteOptions getOptions();
 
         /** Returns the key that made the request's batch conflict, or null. */
         @Nullable
@@ -324,7 +328,9 @@ final class ContendedWrites {
                     .mapToLong(entry -> entry.request.getDeadlineNanos() - startNanos)
                     .min()
                     .orElseThrow();
-            manager.begin(Mode.WRITE, startNanos + remainingNanos).whenComplete((transaction, error) -> {
+            WriteOptions options = entries.getFirst().request.getOptions();
+            RequestContext context = manager.createContext(startNanos + remainingNanos);
+            manager.begin(Mode.WRITE, options, context).whenComplete((transaction, error) -> {
                 if (error == null) {
                     transaction
                             .getContext()

@@ -7,8 +7,6 @@ import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
-import io.stratagraph.model.schema.ExpiryRule;
-import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.transaction.read.ReadCounters;
@@ -18,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,18 +38,18 @@ public final class GraphTransaction {
     final Snapshot snapshot;
     final Mode mode;
     final VertexFinder finder;
-    boolean keepsDuplicates;
-    boolean requiresFreeClaims;
+    final WriteOptions options;
     private final @Nullable WriteState state;
     private final GraphReader reader;
     private final GraphReader prefetchReader;
     private final List<Runnable> abortListeners = new ArrayList<>(0);
     private boolean hasPlannedUpsert;
 
-    GraphTransaction(IndexClient indexClient, Snapshot snapshot, Mode mode) {
+    GraphTransaction(IndexClient indexClient, Snapshot snapshot, Mode mode, WriteOptions options) {
         this.snapshot = snapshot;
         this.mode = mode;
-        this.state = mode == Mode.READ_ONLY ? null : WriteState.create(snapshot);
+        this.options = options;
+        this.state = mode == Mode.READ_ONLY ? null : WriteState.create(snapshot, options);
         this.finder = new VertexFinder(indexClient, snapshot, state, mode == Mode.INTERACTIVE);
         this.reader = new GraphReader(snapshot, finder, state, true);
         this.prefetchReader = state == null ? reader : new GraphReader(snapshot, finder, state, false);
@@ -140,44 +137,6 @@ public final class GraphTransaction {
     /** Removes {@code edge}, which this transaction read or added. A second removal has no effect. */
     public void removeEdge(EdgeRecord edge) {
         getWriteState().writes().replaceEdge(edge, null);
-    }
-
-    /**
-     * Makes the commit give a unique value that is taken a further owner, and list it in the {@link DuplicateRegistry}, in
-     * place of failing. Only for restoring data that a cluster has already held.
-     */
-    public void keepDuplicates() {
-        keepsDuplicates = true;
-    }
-
-    /** Limits {@link #keepDuplicates} to the checks beside the claims: a claim that has an owner fails the commit. */
-    public void requireFreeClaims() {
-        requiresFreeClaims = true;
-    }
-
-    /** Exempts the writes that follow from the limits on their bytes, except those of a scalar and of postings. Only for one element that a cluster may have held. */
-    public void waiveSizeLimits() {
-        getWriteState().writes().getSize().waiveLimits();
-    }
-
-    /** Exempts the writes that follow from {@code maxPostingBytes}. Only for restoring one vertex. */
-    public void waivePostingLimit() {
-        getWriteState().writes().getSize().waivePostingLimit();
-    }
-
-    /**
-     * Makes reads by id, also those of the commit, omit all vertex properties but those with a unique index or an expiry rule. Only
-     * for a transaction that removes elements, which then needs no memory for the other values of a vertex.
-     */
-    public void restrictReadsToRemoval() {
-        Stream<String> uniqueKeys =
-                getSchema().indexes().stream().filter(IndexDefinition::unique).map(IndexDefinition::property);
-        Stream<String> expiryKeys =
-                getSchema().findExpiryRules(ExpiryRule.Element.VERTEX).stream().map(ExpiryRule::property);
-        getWriteState()
-                .cache()
-                .restrictProperties(
-                        Stream.concat(uniqueKeys, expiryKeys).distinct().toList());
     }
 
     /** Runs {@code listener} if the writes so far are rolled back or aborted. */

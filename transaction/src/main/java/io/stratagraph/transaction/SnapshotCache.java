@@ -44,17 +44,14 @@ final class SnapshotCache {
 
     private final Map<AdjacencyQuery, List<Page<EdgeRecord>>> contendedLists = new HashMap<>();
     private final List<ElementId> largeVertexIds = new ArrayList<>();
-    private VertexQuery propertyQuery = VertexQuery.WHOLE;
+    private final VertexQuery propertyQuery;
     private long largeRecordBytes;
     private @Nullable ElementId contendedVertex;
 
-    SnapshotCache(Snapshot snapshot) {
+    /** A record with the keys of {@code propertyQuery} counts as whole. */
+    SnapshotCache(Snapshot snapshot, VertexQuery propertyQuery) {
         this.snapshot = snapshot;
-    }
-
-    /** Makes later reads treat a record with only {@code keys} as whole. */
-    void restrictProperties(List<String> keys) {
-        propertyQuery = new VertexQuery(List.of(), List.of(), true, keys);
+        this.propertyQuery = propertyQuery;
     }
 
     /**

@@ -128,7 +128,7 @@ public final class TransactionManager {
     /** Runs {@code body} on a new read-only snapshot. */
     public <T> CompletableFuture<T> runRead(
             RequestContext context, Function<GraphTransaction, CompletableFuture<T>> body) {
-        return new Execution<>(Mode.READ_ONLY, false, context, body).start();
+        return new Execution<>(Mode.READ_ONLY, WriteOptions.DEFAULT, false, context, body).start();
     }
 
     /** Like the other overload, in a context of its own. */
@@ -139,7 +139,13 @@ public final class TransactionManager {
     /** Runs {@code body} and commits its writes; after a conflict, runs it again until the deadline. */
     public <T> CompletableFuture<T> runWrite(
             RequestContext context, Function<GraphTransaction, CompletableFuture<T>> body) {
-        return new Execution<>(Mode.WRITE, false, context, body).start();
+        return runWrite(context, WriteOptions.DEFAULT, body);
+    }
+
+    /** Like the other overload, with {@code options} for each attempt. */
+    public <T> CompletableFuture<T> runWrite(
+            RequestContext context, WriteOptions options, Function<GraphTransaction, CompletableFuture<T>> body) {
+        return new Execution<>(Mode.WRITE, options, false, context, body).start();
     }
 
     /** Like the other overload, in a context of its own. */
@@ -155,7 +161,11 @@ public final class TransactionManager {
             Codec<T> resultCodec,
             Function<GraphTransaction, CompletableFuture<T>> body) {
         return Futures.callSafely(() -> new Execution<>(
-                        Mode.WRITE, true, context, new IdempotentWrite<>(idempotencyKey, resultCodec, body))
+                        Mode.WRITE,
+                        WriteOptions.DEFAULT,
+                        true,
+                        context,
+                        new IdempotentWrite<>(idempotencyKey, resultCodec, body))
                 .start());
     }
 
@@ -173,9 +183,17 @@ public final class TransactionManager {
      * it with {@link #commit} or {@link #rollBack}.
      */
     public CompletableFuture<GraphTransaction> begin(Mode mode, RequestContext context) {
+        return begin(mode, WriteOptions.DEFAULT, context);
+    }
+
+    /** Like the other overload, with {@code options}. */
+    public CompletableFuture<GraphTransaction> begin(Mode mode, WriteOptions options, RequestContext context) {
         return view.getSnapshotTimestamp()
                 .thenApply(timestamp -> new GraphTransaction(
-                        indexClient, new Snapshot(view, batcher, timestamp, context, new ReadCounters()), mode));
+                        indexClient,
+                        new Snapshot(view, batcher, timestamp, context, new ReadCounters()),
+                        mode,
+                        options));
     }
 
     /** Like the other overload, in a context that is never closed and therefore must not reserve memory. */
@@ -185,7 +203,7 @@ public final class TransactionManager {
 
     /** Starts an independent write transaction with the snapshot, schema and context of {@code other}. */
     public GraphTransaction beginAtSnapshot(GraphTransaction other) {
-        return new GraphTransaction(indexClient, other.snapshot.withNewCounters(), Mode.WRITE);
+        return new GraphTransaction(indexClient, other.snapshot.withNewCounters(), Mode.WRITE, WriteOptions.DEFAULT);
     }
 
     private <T> CompletableFuture<T> runInNewContext(
@@ -301,6 +319,7 @@ public final class TransactionManager {
     private final class Execution<T> implements ContendedWrites.Request {
         private final CompletableFuture<T> result = new CompletableFuture<>();
         private final Mode mode;
+        private final WriteOptions options;
         private final boolean isIdempotent;
         private final RequestContext context;
         private final Function<GraphTransaction, CompletableFuture<T>> body;
@@ -314,17 +333,19 @@ public final class TransactionManager {
 
         Execution(
                 Mode mode,
+                WriteOptions options,
                 boolean isIdempotent,
                 RequestContext context,
                 Function<GraphTransaction, CompletableFuture<T>> body) {
             this.mode = mode;
+            this.options = options;
             this.isIdempotent = isIdempotent;
             this.context = context;
             this.body = body;
         }
 
         CompletableFuture<T> start() {
-            begin(mode, context).whenComplete((transaction, error) -> {
+            begin(mode, options, context).whenComplete((transaction, error) -> {
                 if (error == null) {
                     runAttempt(transaction);
                 } else {
@@ -373,7 +394,12 @@ public final class TransactionManager {
         /** A transaction does not read its own idempotency claims, so two copies of a request must not share one. */
         @Override
         public boolean isCombinable() {
-            return !isIdempotent;
+            return !isIdempotent && options.equals(WriteOptions.DEFAULT);
+        }
+
+        @Override
+        public WriteOptions getOptions() {
+            return options;
         }
 
         @Override

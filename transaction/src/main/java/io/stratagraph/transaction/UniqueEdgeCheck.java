@@ -24,7 +24,7 @@ final class UniqueEdgeCheck {
 
     /** A restore passes, because it writes what a cluster has already held. */
     CompletableFuture<Void> checkNewEdges(GraphTransaction transaction) {
-        IndexDefinition index = transaction.keepsDuplicates ? null : findUnverifiedIndex(transaction);
+        IndexDefinition index = transaction.options.keepsDuplicates() ? null : findUnverifiedIndex(transaction);
         if (index == null) {
             return PASSED;
         }

@@ -51,10 +51,11 @@ final class WriteSet {
     private final Map<ElementId, List<EdgeChange>> edgesBySuppliedId = new HashMap<>();
 
     private boolean hasDroppedVertex;
-    private final WriteSize size = new WriteSize();
+    private final WriteSize size;
 
-    WriteSet(Schema schema) {
+    WriteSet(Schema schema, WriteOptions options) {
         this.schema = schema;
+        this.size = new WriteSize(options);
     }
 
     WriteSize getSize() {

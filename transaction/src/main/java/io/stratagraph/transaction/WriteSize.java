@@ -28,8 +28,13 @@ final class WriteSize {
 
     private long measuredCount;
     private long postingBytes;
-    private boolean isLimited = true;
-    private boolean limitsPostings = true;
+    private final boolean isLimited;
+    private final boolean limitsPostings;
+
+    WriteSize(WriteOptions options) {
+        this.isLimited = options.limitsBytes();
+        this.limitsPostings = options.limitsPostings();
+    }
 
     int getWriteCount() {
         return writeCount;
@@ -41,14 +46,6 @@ final class WriteSize {
 
     long getIdBytes() {
         return idBytes;
-    }
-
-    void waiveLimits() {
-        isLimited = false;
-    }
-
-    void waivePostingLimit() {
-        limitsPostings = false;
     }
 
     boolean isLimited() {

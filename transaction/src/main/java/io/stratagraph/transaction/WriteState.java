@@ -6,6 +6,9 @@ import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.ExpiryRule;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.Schema;
 import io.stratagraph.transaction.read.Snapshot;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,9 +21,23 @@ record WriteState(SnapshotCache cache, WriteSet writes, ReadSet reads) {
     /** A write, a read condition or a cached record, with its entries in hash tables. */
     private static final long ENTRY_BYTES = 200;
 
-    static WriteState create(Snapshot snapshot) {
-        WriteSet writes = new WriteSet(snapshot.getSchema());
-        return new WriteState(new SnapshotCache(snapshot), writes, new ReadSet(writes));
+    static WriteState create(Snapshot snapshot, WriteOptions options) {
+        WriteSet writes = new WriteSet(snapshot.getSchema(), options);
+        VertexQuery propertyQuery =
+                options.onlyRemoves() ? createRemovalQuery(snapshot.getSchema()) : VertexQuery.WHOLE;
+        return new WriteState(new SnapshotCache(snapshot, propertyQuery), writes, new ReadSet(writes));
+    }
+
+    private static VertexQuery createRemovalQuery(Schema schema) {
+        Stream<String> uniqueKeys =
+                schema.indexes().stream().filter(IndexDefinition::unique).map(IndexDefinition::property);
+        Stream<String> expiryKeys =
+                schema.findExpiryRules(ExpiryRule.Element.VERTEX).stream().map(ExpiryRule::property);
+        return new VertexQuery(
+                List.of(),
+                List.of(),
+                true,
+                Stream.concat(uniqueKeys, expiryKeys).distinct().toList());
     }
 
     /** Returns each vertex with the buffered writes applied, or null if it is absent or does not match. */

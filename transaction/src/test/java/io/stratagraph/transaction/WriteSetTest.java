@@ -24,12 +24,12 @@ class WriteSetTest {
     private static final EdgeRecord EDGE =
             new EdgeRecord(new EdgeKey(FIRST, "paid", SECOND, ElementId.of("e"), true), Map.of());
 
-    private final WriteSet writes = new WriteSet(Schema.EMPTY);
+    private final WriteSet writes = new WriteSet(Schema.EMPTY, WriteOptions.DEFAULT);
 
     @Property(tries = 300, seed = "1")
     void netChangeEqualsTheWritesInOrder(@ForAll long seed, @ForAll boolean isStored) {
         Random random = new Random(seed);
-        WriteSet buffered = new WriteSet(Schema.EMPTY);
+        WriteSet buffered = new WriteSet(Schema.EMPTY, WriteOptions.DEFAULT);
         VertexRecord stored =
                 isStored ? new VertexRecord(FIRST, "stored", Map.of("a", List.of(PropertyValue.of(-1)))) : null;
         VertexRecord expected = stored;

@@ -4,6 +4,7 @@ import io.stratagraph.front.memory.MemoryCharges;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.transaction.GraphTransaction;
 import io.stratagraph.transaction.TransactionManager;
+import io.stratagraph.transaction.WriteOptions;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -14,10 +15,12 @@ final class BatchTransactions {
     static <T> CompletableFuture<T> runWrite(
             TransactionManager transactions,
             RequestContext context,
+            WriteOptions options,
             Function<GraphTransaction, CompletableFuture<T>> body) {
         long[] chargedBytes = {0};
         return transactions.runWrite(
                 context,
+                options,
                 transaction -> body.apply(transaction).thenApply(result -> {
                     long byteCount =
                             MemoryCharges.limitCharge(context.getMaxMemoryBytes(), transaction.estimateRetainedBytes());

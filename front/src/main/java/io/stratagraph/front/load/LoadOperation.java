@@ -29,7 +29,8 @@ public final class LoadOperation {
         return BatchTransactions.runWrite(
                 transactions,
                 context,
-                transaction -> RowWriter.create(transaction, batch.rows().size(), context.getMaxMemoryBytes())
+                RowWriter.chooseOptions(batch.rows().size()),
+                transaction -> RowWriter.create(transaction, context.getMaxMemoryBytes())
                         .mergeRows(rows, merger)
                         .thenApply(LoadResult.CODEC::toBytes));
     }

@@ -10,6 +10,8 @@ import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.transaction.GraphReader;
 import io.stratagraph.transaction.RestoreMarker;
 import io.stratagraph.transaction.TransactionManager;
+import io.stratagraph.transaction.WriteOptions;
+import io.stratagraph.transaction.WriteOptions.Duplicates;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -92,18 +94,17 @@ public final class RestoreOperations {
     private CompletableFuture<byte[]> applyBatch(RequestContext context, byte[] body, boolean sharesClaims) {
         RestoreBatch batch = AdminOperation.decodeRequest(RestoreBatch.CODEC, body);
         RowsByKind rows = RowsByKind.of(batch.rows());
+        WriteOptions options = RowWriter.chooseOptions(batch.rows().size())
+                .withDuplicates(sharesClaims ? Duplicates.KEEP : Duplicates.KEEP_IF_UNCLAIMED);
         return BatchTransactions.runWrite(
                 transactions,
                 context,
+                rows.wholeVertices().size() == 1 ? options.withoutPostingLimit() : options,
                 transaction -> new RestoreMarker(transaction)
                         .readDigest()
                         .thenCompose(storedDigest -> {
                             checkDigest(storedDigest, batch.backupDigest());
-                            transaction.keepDuplicates();
-                            if (!sharesClaims) {
-                                transaction.requireFreeClaims();
-                            }
-                            return RowWriter.create(transaction, batch.rows().size(), context.getMaxMemoryBytes())
+                            return RowWriter.create(transaction, context.getMaxMemoryBytes())
                                     .restoreRows(rows, batch.isResumed());
                         })
                         .thenApply(_ -> LoadResult.CODEC.toBytes(LoadResult.EMPTY)));

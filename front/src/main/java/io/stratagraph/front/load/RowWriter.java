@@ -12,6 +12,7 @@ import io.stratagraph.protocol.load.LoadResult;
 import io.stratagraph.protocol.load.LoadRow;
 import io.stratagraph.transaction.GraphTransaction;
 import io.stratagraph.transaction.TransactionLimits;
+import io.stratagraph.transaction.WriteOptions;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,10 +31,11 @@ record RowWriter(GraphTransaction transaction, long maxUniqueValueCount) {
     private static final int MEMORY_BYTES_PER_CLAIM = 320;
 
     /** A refused batch is split down to single rows. Such a row may be an element that grew over many writes, and so has no size limit. */
-    static RowWriter create(GraphTransaction transaction, int rowCount, long maxMemoryBytes) {
-        if (rowCount == 1) {
-            transaction.waiveSizeLimits();
-        }
+    static WriteOptions chooseOptions(int rowCount) {
+        return rowCount == 1 ? WriteOptions.DEFAULT.withoutByteLimits() : WriteOptions.DEFAULT;
+    }
+
+    static RowWriter create(GraphTransaction transaction, long maxMemoryBytes) {
         return new RowWriter(
                 transaction,
                 Math.max(TransactionLimits.MAX_READ_CONDITION_COUNT, maxMemoryBytes / MEMORY_BYTES_PER_CLAIM));
@@ -54,9 +56,6 @@ record RowWriter(GraphTransaction transaction, long maxUniqueValueCount) {
     CompletableFuture<Void> restoreRows(RowsByKind rows, boolean isResumed) {
         if (!rows.vertices().isEmpty()) {
             throw StratagraphException.invalidRequest("A restore batch can have only whole vertices");
-        }
-        if (rows.wholeVertices().size() == 1) {
-            transaction.waivePostingLimit();
         }
         return restoreVertices(rows.wholeVertices())
                 .thenCompose(_ -> restoreEdges(rows.suppliedEdges()))

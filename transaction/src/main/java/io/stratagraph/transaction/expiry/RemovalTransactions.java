@@ -8,6 +8,7 @@ import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.transaction.AbortedException;
 import io.stratagraph.transaction.GraphTransaction;
 import io.stratagraph.transaction.TransactionManager;
+import io.stratagraph.transaction.WriteOptions;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -25,13 +26,9 @@ final class RemovalTransactions {
                 WorkClass.BACKGROUND, transactions.getLoop().getNanos() + TIMEOUT_NANOS);
 
         return transactions
-                .begin(GraphTransaction.Mode.WRITE, context)
-                .thenCompose(transaction -> {
-                    transaction.restrictReadsToRemoval();
-                    return body.apply(transaction)
-                            .thenCompose(
-                                    result -> transactions.commit(transaction).thenApply(_ -> result));
-                })
+                .begin(GraphTransaction.Mode.WRITE, WriteOptions.REMOVAL, context)
+                .thenCompose(transaction -> body.apply(transaction)
+                        .thenCompose(result -> transactions.commit(transaction).thenApply(_ -> result)))
                 .whenComplete((_, _) -> context.close());
     }
 

@@ -43,6 +43,7 @@ import io.stratagraph.transaction.GraphTransaction;
 import io.stratagraph.transaction.SearchRefreshPolicy;
 import io.stratagraph.transaction.TransactionManager;
 import io.stratagraph.transaction.VertexSearch;
+import io.stratagraph.transaction.WriteOptions;
 import io.stratagraph.transaction.expiry.ExpiryNotices;
 import io.stratagraph.transaction.expiry.ExpiryOptions;
 import io.stratagraph.transaction.expiry.ExpirySweeper;
@@ -210,6 +211,13 @@ public final class Front {
         simulation.await(startWrite(body));
     }
 
+    public void write(WriteOptions options, Consumer<GraphTransaction> body) {
+        simulation.await(startTransaction(options, transaction -> {
+            body.accept(transaction);
+            return CompletableFuture.completedFuture(null);
+        }));
+    }
+
     CompletableFuture<Void> startWrite(Consumer<GraphTransaction> body) {
         return startTransaction(transaction -> {
             body.accept(transaction);
@@ -226,9 +234,20 @@ public final class Front {
         return startOperation(() -> transactions.runWrite(getLoop().getNanos() + timeout.toNanos(), body));
     }
 
+    public <T> CompletableFuture<T> startTransaction(
+            WriteOptions options, Function<GraphTransaction, CompletableFuture<T>> body) {
+        return startOperation(
+                () -> transactions.runWrite(transactions.createContext(getDeadlineNanos()), options, body));
+    }
+
     /** Starts a transaction as {@code g.tx()} does. */
     public GraphTransaction beginTransaction() {
         return run(() -> transactions.begin(GraphTransaction.Mode.INTERACTIVE, getDeadlineNanos()));
+    }
+
+    public GraphTransaction beginTransaction(WriteOptions options) {
+        return run(() -> transactions.begin(
+                GraphTransaction.Mode.WRITE, options, transactions.createContext(getDeadlineNanos())));
     }
 
     /** Returns false if the commit is aborted. */

@@ -22,6 +22,7 @@ import io.stratagraph.protocol.admin.ApplyOptions;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.storage.StorageMethods;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.transaction.WriteOptions;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -343,8 +344,7 @@ class IndexUpgradeTest {
 
     /** Adds a vertex per value, as release 0.1.0 did also for equal ones. */
     private static void addStoredValues(Front writer, List<Object> values) {
-        writer.write(transaction -> {
-            transaction.keepDuplicates();
+        writer.write(WriteOptions.DEFAULT.withDuplicates(WriteOptions.Duplicates.KEEP), transaction -> {
             for (int id = 0; id < values.size(); id++) {
                 transaction.addVertex(
                         new VertexRecord(

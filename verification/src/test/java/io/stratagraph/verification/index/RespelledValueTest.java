@@ -8,6 +8,7 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.index.IndexMethods;
+import io.stratagraph.transaction.WriteOptions;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -46,8 +47,7 @@ class RespelledValueTest {
     void rebuildSharesTheAddressWithItsStoredDuplicate() {
         builder.installLiteralSchema(INDEX);
         addAddresses();
-        front.write(transaction -> {
-            transaction.keepDuplicates();
+        front.write(WriteOptions.DEFAULT.withDuplicates(WriteOptions.Duplicates.KEEP), transaction -> {
             transaction.setProperty(ElementId.of(1), KEY, Front.toProperties("0::ffff:" + ADDRESS));
         });
         CompletableFuture<Void> write = respellAfterFirstBatch();

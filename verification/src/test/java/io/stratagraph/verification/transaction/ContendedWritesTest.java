@@ -15,6 +15,7 @@ import io.stratagraph.runtime.Futures;
 import io.stratagraph.simulation.NetworkConditions;
 import io.stratagraph.simulation.Simulation;
 import io.stratagraph.transaction.GraphTransaction;
+import io.stratagraph.transaction.WriteOptions;
 import io.stratagraph.verification.index.Front;
 import io.stratagraph.verification.index.IndexCluster;
 import java.time.Duration;
@@ -73,6 +74,35 @@ class ContendedWritesTest {
 
         assertThat(results).isEqualTo(getSequence(REQUEST_COUNT - 100));
         assertThat(errors).hasSize(100).containsOnly(ErrorCode.INVALID_REQUEST);
+    }
+
+    @Test
+    void queuedRequestKeepsItsOptionsAndSharesNoTransaction() {
+        Set<GraphTransaction> withOptions = new HashSet<>();
+        Set<GraphTransaction> shared = new HashSet<>();
+        List<CompletableFuture<Void>> writes = new ArrayList<>();
+        // Only a transaction without byte limits accepts a list of this size.
+        List<String> largeValue = Collections.nCopies(2, "x".repeat(1_000_000));
+        simulation.schedule(
+                Duration.ofSeconds(1).toNanos(),
+                () -> writes.add(lanes.getFirst()
+                        .startTransaction(
+                                WriteOptions.DEFAULT.withoutByteLimits(),
+                                transaction -> readCounter(transaction).thenAccept(value -> {
+                                    withOptions.add(transaction);
+                                    transaction.setProperty(COUNTER, Front.KEY, Front.toProperties(value));
+                                    transaction.addVertex(
+                                            new VertexRecord(
+                                                    ElementId.of(1),
+                                                    "document",
+                                                    Map.of("large", Front.toProperties(largeValue))),
+                                            false);
+                                }))));
+
+        runIncrements((transaction, _) -> shared.add(transaction));
+
+        simulation.await(writes.getFirst());
+        assertThat(withOptions).hasSizeGreaterThan(1).doesNotContainAnyElementsOf(shared);
     }
 
     @Test

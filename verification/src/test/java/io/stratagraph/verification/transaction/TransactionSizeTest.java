@@ -12,6 +12,7 @@ import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.transaction.GraphTransaction;
+import io.stratagraph.transaction.WriteOptions;
 import io.stratagraph.verification.index.Front;
 import java.util.Collections;
 import java.util.HashMap;
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TransactionSizeTest {
     private static final ElementId LONG_ID = ElementId.of("a".repeat(1000));
     private static final String MEGABYTE = "x".repeat(1_000_000);
+    private static final WriteOptions WITHOUT_BYTE_LIMITS = WriteOptions.DEFAULT.withoutByteLimits();
 
     private final ScriptRunner runner = new ScriptRunner(2);
 
@@ -55,12 +57,11 @@ class TransactionSizeTest {
         assertRefused(
                 "maxPostingBytes",
                 transaction -> transaction.addVertex(new VertexRecord(LONG_ID, "card", properties), false));
-        assertRefused("maxPostingBytes", transaction -> {
-            transaction.waiveSizeLimits();
-            transaction.addVertex(new VertexRecord(LONG_ID, "card", properties), false);
-        });
-        GraphTransaction restore = runner.front.beginTransaction();
-        restore.waivePostingLimit();
+        assertRefused(
+                "maxPostingBytes",
+                WITHOUT_BYTE_LIMITS,
+                transaction -> transaction.addVertex(new VertexRecord(LONG_ID, "card", properties), false));
+        GraphTransaction restore = runner.front.beginTransaction(WriteOptions.DEFAULT.withoutPostingLimit());
         assertThatNoException()
                 .isThrownBy(() -> restore.addVertex(new VertexRecord(LONG_ID, "card", properties), false));
         runner.commitWrites(
@@ -97,10 +98,7 @@ class TransactionSizeTest {
         VertexRecord vertex = new VertexRecord(ElementId.of(5), "document", properties);
         assertRefused("Bytes=", transaction -> transaction.addVertex(vertex, false));
 
-        runner.commitWrites(transaction -> {
-            transaction.waiveSizeLimits();
-            transaction.addVertex(vertex, false);
-        });
+        runner.front.write(WITHOUT_BYTE_LIMITS, transaction -> transaction.addVertex(vertex, false));
         assertThat(readVertex(vertex.id()).equals(vertex)).isTrue();
 
         runner.commitWrites(transaction -> transaction.dropVertex(vertex.id()));
@@ -112,10 +110,7 @@ class TransactionSizeTest {
     void removesAStoredEdgeAboveTheLimits(boolean dropsVertex) {
         EdgeRecord edge = new EdgeRecord(
                 ScriptRunner.createEdge(0, 1, 1).key(), Map.of("notes", Collections.nCopies(17, MEGABYTE)));
-        runner.commitWrites(transaction -> {
-            transaction.waiveSizeLimits();
-            transaction.addEdge(edge);
-        });
+        runner.front.write(WITHOUT_BYTE_LIMITS, transaction -> transaction.addEdge(edge));
 
         runner.commitWrites(
                 dropsVertex
@@ -149,7 +144,11 @@ class TransactionSizeTest {
     }
 
     private void assertRefused(String limitName, Consumer<GraphTransaction> body) {
-        assertThatThrownBy(() -> runner.commitWrites(body))
+        assertRefused(limitName, WriteOptions.DEFAULT, body);
+    }
+
+    private void assertRefused(String limitName, WriteOptions options, Consumer<GraphTransaction> body) {
+        assertThatThrownBy(() -> runner.front.write(options, body))
                 .hasMessageStartingWith("INVALID_REQUEST")
                 .hasMessageContaining(limitName);
     }
