@@ -13,11 +13,14 @@ import java.util.random.RandomGenerator;
  *
  * <p>One iteration reads the sockets, runs due timers and plain tasks, runs a quantum of each foreground {@link WorkClass},
  * runs the {@link #runBeforeFlush} tasks and sends the frames that are due. A quantum of background work follows. Only {@link
- * #execute(Runnable)} and {@link #getNanos} may be called from another thread.
+ * #execute(Runnable)}, {@link #getNanos} and {@link #getCpuNanos} may be called from another thread.
  */
 public interface EventLoop extends Executor {
     /** Returns monotonic nanoseconds from an arbitrary origin. The value may jump forward and its rate may be wrong. */
     long getNanos();
+
+    /** Returns the CPU time that the loop has used. Thread-safe. */
+    long getCpuNanos();
 
     /** Queues {@code task}. Tasks run in submission order. Thread-safe. */
     @Override

@@ -145,14 +145,19 @@ final class SimulatedDisk implements Disk {
             if (!loop.isStopped()) {
                 node.checkDiskSpace();
                 inode.modifiedMillis = node.getEpochMillis();
+                node.getCostMeter().recordWrite(length);
+                node.getCostMeter().pauseCounting();
                 inode.write(position, Arrays.copyOfRange(source, offset, offset + length));
+                node.getCostMeter().resumeCounting();
             }
         }
 
         /** Writes at once, and fails a caller that depends on that: a real file may write at any time before the sync. */
         @Override
         public CompletableFuture<Void> writeAndSync(long position, byte[] source, int length) {
+            node.getCostMeter().pauseCounting();
             byte[] original = Arrays.copyOf(source, length);
+            node.getCostMeter().resumeCounting();
             write(position, source, 0, length);
             pendingWrites.add(new PendingWrite(position, length));
             return sync().thenRun(() -> {
@@ -186,7 +191,9 @@ final class SimulatedDisk implements Disk {
                     IOException cause = new IOException("Input/output error");
                     node.fail("Cannot sync a file: " + cause.getMessage(), cause);
                 } else {
+                    node.getCostMeter().pauseCounting();
                     inode.markDurable(changeCount);
+                    node.getCostMeter().resumeCounting();
                 }
             });
         }

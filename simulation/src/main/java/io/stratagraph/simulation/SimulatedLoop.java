@@ -53,6 +53,12 @@ final class SimulatedLoop implements EventLoop {
         return localBaseNanos + (long) ((scheduler.getNanos() - trueBaseNanos) * clockRate);
     }
 
+    /** A simulated loop never waits for a processor. */
+    @Override
+    public long getCpuNanos() {
+        return getNanos();
+    }
+
     @Override
     public void execute(Runnable task) {
         post(0, task);
@@ -152,6 +158,7 @@ final class SimulatedLoop implements EventLoop {
             deferredEvents.add(event);
             return;
         }
+        node.getCostMeter().startTask();
         try {
             event.run();
         } catch (RuntimeException e) {
@@ -159,6 +166,8 @@ final class SimulatedLoop implements EventLoop {
             if (!isStopped) {
                 throw e;
             }
+        } finally {
+            node.getCostMeter().finishTask();
         }
     }
 

@@ -50,6 +50,10 @@ public final class SimulatedMessage {
         return isRequest;
     }
 
+    public int getPayloadBytes() {
+        return payload == null ? 0 : payload.length;
+    }
+
     /** Returns the decoded request or response; empty for an error response and for {@code Void}. */
     public Optional<Object> decodeBody() {
         return decodeBody(method);

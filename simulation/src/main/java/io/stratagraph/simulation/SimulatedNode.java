@@ -29,6 +29,7 @@ public final class SimulatedNode {
     private final NodeAddress address;
     private final SplittableRandom random;
     private final Map<String, Map<Integer, byte[]>> bootValues = new HashMap<>();
+    private final CostMeter costMeter = new CostMeter();
     private SimulatedVolume volume = new SimulatedVolume();
     private @Nullable SimulatedProcess process;
     private @Nullable String failureMessage;
@@ -52,6 +53,10 @@ public final class SimulatedNode {
 
     public String getName() {
         return address.host();
+    }
+
+    public CostMeter getCostMeter() {
+        return costMeter;
     }
 
     public NodeAddress getAddress() {

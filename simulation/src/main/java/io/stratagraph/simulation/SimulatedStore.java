@@ -32,7 +32,9 @@ final class SimulatedStore implements KeyValueStore {
     public void write(WriteBatch batch) {
         if (!loop.isStopped()) {
             node.checkDiskSpace();
+            node.getCostMeter().pauseCounting();
             history.add(history.getCurrent().apply(batch));
+            node.getCostMeter().resumeCounting();
         }
     }
 

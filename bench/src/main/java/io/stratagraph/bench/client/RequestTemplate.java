@@ -27,7 +27,7 @@ import org.apache.tinkerpop.gremlin.util.ser.SerializationException;
  * <p>TinkerPop's serializer writes the shape once, with placeholder strings as arguments. GraphBinary counts elements,
  * not bytes, so any value can take a placeholder's position without a change elsewhere.
  */
-final class RequestTemplate {
+public final class RequestTemplate {
     /** The request id follows the MIME type with its length, and the version byte. */
     static final int REQUEST_ID_OFFSET = SerTokens.MIME_GRAPHBINARY_V1.length() + 2;
 
@@ -41,7 +41,7 @@ final class RequestTemplate {
     private final byte[] header;
     private final List<Segment> segments = new ArrayList<>();
 
-    RequestTemplate(Query example) {
+    public RequestTemplate(Query example) {
         List<Object> placeholders = IntStream.range(0, example.arguments().size())
                 .<Object>mapToObj(index -> String.format(Locale.ROOT, "argument#%03d", index))
                 .toList();
@@ -58,7 +58,7 @@ final class RequestTemplate {
         segments.add(new Segment(toBytes(message.substring(start)), -1));
     }
 
-    void writeRequest(ByteBuf buffer, UUID requestId, List<Object> arguments) {
+    public void writeRequest(ByteBuf buffer, UUID requestId, List<Object> arguments) {
         buffer.writeBytes(header)
                 .writeLong(requestId.getMostSignificantBits())
                 .writeLong(requestId.getLeastSignificantBits());

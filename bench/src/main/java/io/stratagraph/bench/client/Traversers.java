@@ -4,10 +4,10 @@ import java.util.List;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
 
 /** Unwraps the traversers in which a server returns the results of bytecode. */
-final class Traversers {
+public final class Traversers {
     private Traversers() {}
 
-    static void addExpanded(Object result, List<Object> results) {
+    public static void addExpanded(Object result, List<Object> results) {
         if (result instanceof Traverser<?> traverser) {
             for (long copy = 0; copy < traverser.bulk(); copy++) {
                 results.add(traverser.get());

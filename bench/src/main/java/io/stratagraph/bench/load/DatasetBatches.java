@@ -11,6 +11,7 @@ import io.stratagraph.client.load.BulkLoader;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.protocol.load.LoadBatch;
 import io.stratagraph.protocol.load.LoadRow;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -18,6 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Divides the generated graph into batches: ranges of vertices, then the outgoing edges of ranges of accounts. */
@@ -78,6 +82,17 @@ public record DatasetBatches(Dataset dataset, int batchRowCount) {
         int accountsPerBatch = Math.ceilDiv(batchRowCount, EDGES_PER_ACCOUNT);
         submitBatches(loader, dataset.getCount(VertexKind.ACCOUNT), accountsPerBatch, this::addEdges, vertexShare, 1);
         return loader.awaitBatches();
+    }
+
+    /** Returns all batches at once, those of the vertices first. Only a small graph fits into memory that way. */
+    public List<LoadBatch> listBatches() {
+        List<LoadRow> rows = new ArrayList<>();
+        IntStream.range(0, dataset.getVertexCount()).forEach(vertex -> addVertex(vertex, rows));
+        IntStream.range(0, dataset.getCount(VertexKind.ACCOUNT)).forEach(account -> addEdges(account, rows));
+        return Stream.of(rows.subList(0, dataset.getVertexCount()), rows.subList(dataset.getVertexCount(), rows.size()))
+                .flatMap(part -> part.stream().gather(Gatherers.windowFixed(batchRowCount)))
+                .map(batchRows -> new LoadBatch(batchRows, false))
+                .toList();
     }
 
     private static void submitBatches(

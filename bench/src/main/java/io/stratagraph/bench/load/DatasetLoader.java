@@ -13,6 +13,7 @@ import io.stratagraph.client.load.ProgressBar;
 import io.stratagraph.client.schema.SchemaClient;
 import io.stratagraph.client.schema.SchemaFile;
 import io.stratagraph.model.CommandException;
+import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.admin.ApplyOptions;
 import io.stratagraph.protocol.load.LoadBatch;
 import io.stratagraph.protocol.load.LoadResult;
@@ -38,15 +39,15 @@ public record DatasetLoader(StockSender gremlin, DatasetSpec spec, int concurren
             throws IOException, InterruptedException {
         BatchSender sender = BatchSender.discoverServers(client, progress::println);
         LoadState state = beginLoad(batchRowCount, true);
-        try (InputStream schema = Objects.requireNonNull(DatasetLoader.class.getResourceAsStream("schema.yaml"))) {
-            String yaml = new String(schema.readAllBytes(), StandardCharsets.UTF_8);
-            new SchemaClient(client)
-                    .apply(
-                            SchemaFile.parse(yaml, "the benchmark's schema"),
-                            ApplyOptions.KEEP_EXISTING,
-                            progress::println);
-        }
+        new SchemaClient(client).apply(readSchema(), ApplyOptions.KEEP_EXISTING, progress::println);
         return loadGraph(sender, state);
+    }
+
+    public static SchemaSpec readSchema() throws IOException {
+        try (InputStream schema = Objects.requireNonNull(DatasetLoader.class.getResourceAsStream("schema.yaml"))) {
+            return SchemaFile.parse(
+                    new String(schema.readAllBytes(), StandardCharsets.UTF_8), "the benchmark's schema");
+        }
     }
 
     /** Loads the graph into any Gremlin server that already has the schema and accepts supplied ids. */

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.ReflectiveChannelFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.group.ChannelGroup;
@@ -28,6 +29,7 @@ import io.stratagraph.front.server.lane.ClientConnection;
 import io.stratagraph.front.server.lane.ServerLane;
 import io.stratagraph.front.server.request.RequestTable;
 import io.stratagraph.front.server.websocket.UnauthenticatedFrameLimiter;
+import io.stratagraph.runtime.net.NettyLoop;
 import io.stratagraph.runtime.net.NettyTransport;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -106,7 +108,7 @@ public final class GremlinServer implements AutoCloseable {
         listener.config().setOption(ChannelOption.SO_REUSEADDR, true);
         listener.config().setOption(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG);
         listener.pipeline().addLast(new Acceptor());
-        lanes.getFirst().loop().getNettyLoop().register(listener).syncUninterruptibly();
+        getNettyLoop(lanes.getFirst()).register(listener).syncUninterruptibly();
         ChannelFuture binding = listener.bind(new InetSocketAddress(listenAddress, options.port()));
         if (!binding.awaitUninterruptibly().isSuccess()) {
             throw new IOException(
@@ -117,6 +119,11 @@ public final class GremlinServer implements AutoCloseable {
                                     binding.cause().getMessage()),
                     binding.cause());
         }
+    }
+
+    /** Only a lane without sockets, as in the simulator, has another kind of loop. */
+    private static EventLoop getNettyLoop(ServerLane lane) {
+        return ((NettyLoop) lane.loop()).getNettyLoop();
     }
 
     public int getPort() {
@@ -159,9 +166,7 @@ public final class GremlinServer implements AutoCloseable {
     /** Waits until the first lane has polled the port, since a stalled lane accepts nothing. One timer can be due before that poll. */
     private void awaitAcceptPoll() {
         for (int timerCount = 0; timerCount < 2; timerCount++) {
-            lanes.getFirst()
-                    .loop()
-                    .getNettyLoop()
+            getNettyLoop(lanes.getFirst())
                     .schedule(() -> {}, RequestTable.TICK_NANOS, TimeUnit.NANOSECONDS)
                     .awaitUninterruptibly(MAX_ACCEPT_TIME.toMillis());
         }
@@ -211,7 +216,7 @@ public final class GremlinServer implements AutoCloseable {
                 channel.pipeline().addLast(new HttpRequestReader(connectionAuthenticator, browserGuard, lane.memory()));
                 channel.pipeline().addLast(new HttpHandler(connection, connectionAuthenticator, unauthenticatedBytes));
             }
-            lane.loop().getNettyLoop().register(channel);
+            getNettyLoop(lane).register(channel);
             connections.add(channel);
         }
 

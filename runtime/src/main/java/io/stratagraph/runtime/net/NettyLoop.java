@@ -168,7 +168,7 @@ public final class NettyLoop implements EventLoop, AutoCloseable {
         }
     }
 
-    /** Returns the CPU time that the loop has used. Thread-safe. */
+    @Override
     public long getCpuNanos() {
         return ManagementFactory.getThreadMXBean().getThreadCpuTime(threadId);
     }

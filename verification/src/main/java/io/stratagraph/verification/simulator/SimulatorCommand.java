@@ -1,5 +1,7 @@
 package io.stratagraph.verification.simulator;
 
+import io.stratagraph.verification.simulator.cost.CostOptions;
+import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -7,7 +9,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -41,6 +45,9 @@ public final class SimulatorCommand implements Callable<Integer> {
     @Option(names = "--trace", description = "Print every fault, message and log line, and the stack of a failure.")
     private boolean isTraced;
 
+    @ArgGroup(exclusive = false)
+    private @Nullable CostOptions costOptions;
+
     @Option(names = "--help", usageHelp = true, description = "Show this message.")
     boolean isHelpRequested;
 
@@ -57,7 +64,10 @@ public final class SimulatorCommand implements Callable<Integer> {
     }
 
     @Override
-    public Integer call() {
+    public Integer call() throws IOException, InterruptedException {
+        if (costOptions != null) {
+            return costOptions.reportCosts(firstSeed);
+        }
         System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", isTraced ? "debug" : "off");
         System.setProperty("org.slf4j.simpleLogger.logFile", "System.out");
         long startNanos = System.nanoTime();

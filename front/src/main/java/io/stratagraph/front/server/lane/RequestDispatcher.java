@@ -31,8 +31,8 @@ import io.stratagraph.query.plan.cache.PlanCache;
 import io.stratagraph.query.plan.compiler.Compilation;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.Rpc;
-import io.stratagraph.runtime.process.NettyRuntime;
 import io.stratagraph.runtime.work.MemoryAccount;
 import io.stratagraph.runtime.work.MemoryPool;
 import io.stratagraph.runtime.work.RequestContext;
@@ -77,7 +77,7 @@ public final class RequestDispatcher {
     private @Nullable ClientConnection busiestConnection;
 
     public RequestDispatcher(
-            NettyRuntime runtime,
+            NodeRuntime runtime,
             TransactionManager transactions,
             Duration defaultTimeout,
             Duration slowQueryThreshold) {

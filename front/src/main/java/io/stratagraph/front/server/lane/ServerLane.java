@@ -3,7 +3,7 @@ package io.stratagraph.front.server.lane;
 import io.stratagraph.front.operation.AdminOperation;
 import io.stratagraph.model.ClusterId;
 import io.stratagraph.protocol.storage.LabelCounts;
-import io.stratagraph.runtime.net.NettyLoop;
+import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.work.MemoryPool;
 import java.util.Map;
 import java.util.Optional;
@@ -19,7 +19,7 @@ import java.util.function.Supplier;
  * @param healthProblem yields, on any thread, why the server is unhealthy
  */
 public record ServerLane(
-        NettyLoop loop,
+        EventLoop loop,
         LongSupplier sendIntervalNanos,
         MemoryPool memory,
         RequestDispatcher dispatcher,

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +75,11 @@ public final class ClusterNode {
 
     /** Starts a process unless one is running or the node is retired. A storage node draws its loop count anew. */
     public void start() {
+        start(() -> getRole() == NodeRole.STORAGE ? random.nextInt(1, MAX_STORAGE_LOOP_COUNT + 1) : 1);
+    }
+
+    /** Like {@link #start()}, with the loop count that {@code loopCount} gives. */
+    public void start(IntSupplier loopCount) {
         if (machine.isRunning() || isRetired) {
             return;
         }
@@ -81,8 +87,7 @@ public final class ClusterNode {
         front = null;
         storage = null;
         machine.setLoopConditions(layout.loopConditions());
-        NodeRuntime runtime =
-                machine.start(getRole() == NodeRole.STORAGE ? random.nextInt(1, MAX_STORAGE_LOOP_COUNT + 1) : 1);
+        NodeRuntime runtime = machine.start(loopCount.getAsInt());
         lastRuntime = runtime;
         runtime.getLoop()
                 .execute(() -> readiness = switch (config.node().role()) {
