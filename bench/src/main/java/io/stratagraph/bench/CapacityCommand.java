@@ -12,9 +12,12 @@ import io.stratagraph.bench.load.DatasetLoader;
 import io.stratagraph.bench.report.ClusterMonitor;
 import io.stratagraph.bench.report.RunResult;
 import io.stratagraph.bench.run.Benchmark;
+import io.stratagraph.cli.cluster.LocalCluster;
 import io.stratagraph.cli.options.OutputOptions;
 import io.stratagraph.client.AdminClient;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -40,7 +43,7 @@ final class CapacityCommand implements Callable<Integer> {
     private static final int MAX_RATE = 10_000_000;
     private static final int MAX_DEFAULT_START_RATE = 20_000;
     private static final int START_RATE_PER_CORE = 1_250;
-    private static final Duration COMPACTION_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration SETTLING_TIMEOUT = Duration.ofMinutes(5);
 
     @Option(names = "--edges", paramLabel = "N", description = "The number of edges.")
     private long edgeCount = 2_000_000;
@@ -83,6 +86,13 @@ final class CapacityCommand implements Callable<Integer> {
             description = "Discard a trial in which a hypervisor withholds more of the host's CPU time.")
     private double maxStolenPercent = 2;
 
+    @Option(
+            names = "--loaded-directory",
+            paramLabel = "D",
+            description =
+                    "Start from a copy of the loaded cluster in D. If D is absent, first load a cluster and keep it there.")
+    private @Nullable Path loadedDirectory;
+
     @Mixin
     private DatasetOptions datasetOptions;
 
@@ -110,10 +120,18 @@ final class CapacityCommand implements Callable<Integer> {
                 generator.getFinalCheckCount(),
                 maxStolenPercent,
                 generator::getLatencyLimitMillis);
+        if (loadedDirectory != null && !Files.exists(loadedDirectory)) {
+            try (TemporaryCluster cluster = clusterOptions.createCluster()) {
+                startLoadedCluster(cluster);
+                cluster.saveCluster(loadedDirectory);
+            }
+        }
         CapacityReport report;
         try (TemporaryCluster cluster = clusterOptions.createCluster()) {
-            clusterOptions.startNodes(cluster, output::printProgress);
-            report = measureCluster(cluster, settings);
+            if (loadedDirectory != null) {
+                cluster.restoreCluster(loadedDirectory);
+            }
+            report = measureCluster(cluster, startLoadedCluster(cluster), settings);
         }
         output.printResult(report, report.formatText());
         return (rates.isEmpty() ? report.capacity() != null : report.rates().size() == rates.size()) ? 0 : 1;
@@ -143,12 +161,18 @@ final class CapacityCommand implements Callable<Integer> {
                         "%s has no effect %s --rates".formatted(option, rates.isEmpty() ? "without" : "with"));
             }
         }
+        if (loadedDirectory != null && Files.exists(loadedDirectory) && !LocalCluster.exists(loadedDirectory)) {
+            throw new ParameterException(
+                    command.commandLine(),
+                    "--loaded-directory=%s must be absent or hold a cluster".formatted(loadedDirectory));
+        }
         generator.validateRanges();
         clusterOptions.validateOptions();
     }
 
-    private CapacityReport measureCluster(TemporaryCluster cluster, CapacityBenchmark.Settings settings)
-            throws IOException, InterruptedException {
+    /** For a restored cluster, the load only checks that it holds the same graph. */
+    private ClusterMonitor startLoadedCluster(TemporaryCluster cluster) throws IOException, InterruptedException {
+        clusterOptions.startNodes(cluster, output::printProgress);
         Servers servers = new Servers(cluster.getEndpoints());
         AdminClient client = new AdminClient(servers.endpoints().getFirst());
         try (StockSender gremlin = new StockSender(servers, 1)) {
@@ -161,7 +185,16 @@ final class CapacityCommand implements Callable<Integer> {
                     BenchLoadCommand.formatSummary(loader.loadInBulk(client, DatasetLoader.DEFAULT_BATCH_ROW_COUNT)));
         }
         ClusterMonitor monitor = new ClusterMonitor(client);
-        monitor.waitUntilCompacted(COMPACTION_TIMEOUT);
+        monitor.waitUntilCompacted(SETTLING_TIMEOUT);
+        return monitor;
+    }
+
+    private CapacityReport measureCluster(
+            TemporaryCluster cluster, ClusterMonitor monitor, CapacityBenchmark.Settings settings)
+            throws IOException, InterruptedException {
+        monitor.waitUntilCachesAreFilled(SETTLING_TIMEOUT);
+        clusterOptions.pinGenerator();
+        Servers servers = new Servers(cluster.getEndpoints());
         try (Benchmark benchmark = new Benchmark(generator.toSettings(servers), monitor, _ -> {})) {
             CapacityBenchmark series = new CapacityBenchmark(
                     settings,

@@ -143,7 +143,7 @@ final class TemporaryClusterOptions {
         return new TemporaryCluster(directory, logDirectory);
     }
 
-    /** Returns when all nodes are ready. This process is pinned only afterwards, since the nodes would inherit its cores. */
+    /** Returns when all nodes are ready. */
     void startNodes(TemporaryCluster cluster, Consumer<String> progress) throws IOException, InterruptedException {
         int nodeCount = frontCount + storageCount + indexCount;
         progress.accept("Starting %d front, %d storage and %d index nodes of %s on %d cores"
@@ -156,15 +156,14 @@ final class TemporaryClusterOptions {
         if (nodeCount > getServerCoreCount()) {
             progress.accept("With more nodes than cores, the nodes run without the optimizing compiler");
         }
-        List<String> options = new ArrayList<>(List.of(
-                "--front=" + frontCount,
-                "--storage=" + storageCount,
-                "--index=" + indexCount,
-                "--base-port=" + TemporaryCluster.findFreePorts(basePort, nodeCount)));
+        List<String> options =
+                new ArrayList<>(List.of("--front=" + frontCount, "--storage=" + storageCount, "--index=" + indexCount));
+        if (!cluster.isCreated()) {
+            options.add("--base-port=" + TemporaryCluster.findFreePorts(basePort, nodeCount));
+        }
         options.addAll(clusterOptions);
         nodeOptions.forEach(option -> options.add("--node-option=" + option));
         cluster.startNodes(createLauncherCommand(), options);
-        pinGenerator();
     }
 
     private List<String> createLauncherCommand() {
@@ -181,7 +180,8 @@ final class TemporaryClusterOptions {
         return words;
     }
 
-    private void pinGenerator() throws IOException, InterruptedException {
+    /** Must follow the last start of nodes, which would inherit the cores. */
+    void pinGenerator() throws IOException, InterruptedException {
         CoreSet cores = generatorCores == null && serverCores != null
                 ? CoreSet.readAllowedCores().subtract(serverCores)
                 : generatorCores;

@@ -4,6 +4,7 @@ import io.stratagraph.bench.cache.CacheRatioReport.CacheCase;
 import io.stratagraph.bench.cache.CacheRatioReport.Run;
 import io.stratagraph.bench.client.Servers;
 import io.stratagraph.bench.client.StockSender;
+import io.stratagraph.bench.cluster.ClusterCopy;
 import io.stratagraph.bench.data.DatasetSpec;
 import io.stratagraph.bench.data.IdFormat;
 import io.stratagraph.bench.load.DatasetLoader;
@@ -24,14 +25,12 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -159,38 +158,16 @@ public final class CacheRatioBenchmark {
         cluster.stop();
     }
 
-    /** Table files are immutable, so the copy links them. */
     private LocalCluster startCopy(Path loadedDirectory, List<String> storageJavaOptions)
             throws IOException, InterruptedException {
         deleteCluster(copyDirectory);
-        try (Stream<Path> sources = Files.walk(loadedDirectory)) {
-            for (Path source : sources.toList()) {
-                Path target = copyDirectory.resolve(loadedDirectory.relativize(source));
-                if (source.toString().endsWith(".sst")) {
-                    Files.createLink(target, source);
-                } else {
-                    Files.copy(source, target, StandardCopyOption.COPY_ATTRIBUTES);
-                }
-            }
-        }
+        ClusterCopy.copyCluster(loadedDirectory, copyDirectory);
         LocalCluster cluster = LocalCluster.open(copyDirectory);
         startCluster(cluster, storageJavaOptions);
         warmUpCluster(cluster);
-        waitUntilCachesAreWarm(createMonitor(cluster));
+        // A large cache takes longer to fill, and that work must not count against the case with all data cached.
+        createMonitor(cluster).waitUntilCachesAreFilled(Duration.ofSeconds(MAX_SETTLING_SECONDS));
         return cluster;
-    }
-
-    /** A large cache takes longer to fill, and that work must not count against the case with all data cached. */
-    private static void waitUntilCachesAreWarm(ClusterMonitor monitor) throws InterruptedException {
-        double previousBytes = 0;
-        for (int second = 0; second < MAX_SETTLING_SECONDS; second += 2) {
-            double cacheBytes = monitor.sumMetric("stratagraph_graph_cache_bytes");
-            if (cacheBytes == previousBytes) {
-                return;
-            }
-            previousBytes = cacheBytes;
-            Thread.sleep(Duration.ofSeconds(2));
-        }
     }
 
     private static void startCluster(LocalCluster cluster, List<String> storageJavaOptions)

@@ -18,6 +18,9 @@ public record CoreSet(NavigableSet<Integer> cores) {
     private static final Pattern RANGE = Pattern.compile("([0-9]{1,4})(?:-([0-9]{1,4}))?");
     private static final String ALLOWED_PREFIX = "Cpus_allowed_list:";
 
+    /** {@code taskset} fails if a thread ends while it goes through them. */
+    private static final int MAX_PIN_ATTEMPTS = 3;
+
     /** Parses a list such as {@code 0-7,16}. */
     public static CoreSet parseList(String list) {
         NavigableSet<Integer> cores = new TreeSet<>();
@@ -57,12 +60,17 @@ public record CoreSet(NavigableSet<Integer> cores) {
     /** Confines every present and future thread of this process to these cores. */
     public void pinCurrentProcess() throws IOException, InterruptedException {
         String pid = Long.toString(ProcessHandle.current().pid());
-        Process taskset = new ProcessBuilder("taskset", "--all-tasks", "--cpu-list", "--pid", toString(), pid)
-                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                .start();
-        String error = new String(taskset.getErrorStream().readAllBytes(), StandardCharsets.UTF_8);
-        if (taskset.waitFor() != 0) {
-            throw new CommandException("Cannot pin pid=%s to cores=%s: %s".formatted(pid, this, error.strip()));
+        ProcessBuilder builder = new ProcessBuilder("taskset", "--all-tasks", "--cpu-list", "--pid", toString(), pid)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD);
+        for (int attempt = 1; ; attempt++) {
+            Process taskset = builder.start();
+            String error = new String(taskset.getErrorStream().readAllBytes(), StandardCharsets.UTF_8);
+            if (taskset.waitFor() == 0) {
+                return;
+            }
+            if (attempt == MAX_PIN_ATTEMPTS) {
+                throw new CommandException("Cannot pin pid=%s to cores=%s: %s".formatted(pid, this, error.strip()));
+            }
         }
     }
 

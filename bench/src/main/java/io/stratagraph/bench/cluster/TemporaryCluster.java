@@ -1,9 +1,12 @@
 package io.stratagraph.bench.cluster;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.cli.cluster.LocalCluster;
 import io.stratagraph.model.CommandException;
+import io.stratagraph.protocol.admin.Json;
 import io.stratagraph.runtime.NodeAddress;
+import io.stratagraph.server.local.ClusterFile;
 import io.stratagraph.server.local.LocalNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -98,6 +101,35 @@ public final class TemporaryCluster implements AutoCloseable {
         }
         launcher = new ProcessBuilder(command).redirectErrorStream(true).start();
         return launcher;
+    }
+
+    /**
+     * Stops the nodes, and copies the cluster to the absent {@code savedDirectory}, which appears only when it is complete.
+     * The copy has no node options and no memory limit, so that each start from it has only its own.
+     */
+    public void saveCluster(Path savedDirectory) throws IOException, InterruptedException {
+        LocalCluster.open(directory).stop();
+        // The file is edited as a tree, because the build that wrote it must read it again.
+        Path file = directory.resolve(ClusterFile.NAME);
+        ObjectNode content = (ObjectNode) Json.MAPPER.readTree(file.toFile());
+        content.put("memory_bytes", 0).putArray("node_arguments");
+        Json.MAPPER.writeValue(file.toFile(), content);
+        Path partialDirectory = savedDirectory.resolveSibling(savedDirectory.getFileName() + ".partial");
+        if (Files.exists(partialDirectory)) {
+            PathUtils.deleteDirectory(partialDirectory);
+        }
+        ClusterCopy.copyCluster(directory, partialDirectory);
+        Files.move(partialDirectory, savedDirectory);
+    }
+
+    /** Makes {@link #startNodes} restart a copy of the cluster in {@code savedDirectory}. */
+    public void restoreCluster(Path savedDirectory) throws IOException {
+        ClusterCopy.copyCluster(savedDirectory, directory);
+    }
+
+    /** Returns whether a cluster has been created or restored, and so has its ports. */
+    public boolean isCreated() {
+        return LocalCluster.exists(directory);
     }
 
     public List<NodeAddress> getEndpoints() throws IOException {

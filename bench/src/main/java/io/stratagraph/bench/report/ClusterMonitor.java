@@ -64,6 +64,20 @@ public final class ClusterMonitor implements ResourceMonitor {
         }
     }
 
+    /** Waits until the read caches of the storage nodes stop changing their size, or for {@code timeout}. */
+    public void waitUntilCachesAreFilled(Duration timeout) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        double previousBytes = 0;
+        while (System.nanoTime() - startNanos < timeout.toNanos()) {
+            double cacheBytes = sumMetric("stratagraph_graph_cache_bytes");
+            if (cacheBytes == previousBytes) {
+                return;
+            }
+            previousBytes = cacheBytes;
+            Thread.sleep(Duration.ofSeconds(2));
+        }
+    }
+
     private CompletableFuture<String> fetchPage(StatusReport.Node node) {
         URI uri = URI.create("http://" + node.adminAddress() + "/metrics");
         return http.sendAsync(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stratagraph.protocol.admin.Json;
+import io.stratagraph.server.local.ClusterFile;
 import io.stratagraph.verification.cluster.TestCluster.CommandResult;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,8 +31,10 @@ class CapacityCommandTest {
     }
 
     @Test
-    void reportsTheCostsOfTheWindowedMixAtAFixedRate() throws IOException {
-        CommandResult result = runCapacity("--mix=windowed", "--log-directory=" + logDirectory);
+    void reportsTheCostsOfTheWindowedMixOnACopyOfTheLoadedCluster(@TempDir Path parentDirectory) throws IOException {
+        Path loadedDirectory = parentDirectory.resolve("loaded");
+        CommandResult result = runCapacity(
+                "--mix=windowed", "--loaded-directory=" + loadedDirectory, "--log-directory=" + logDirectory);
         assertThat(result.exitStatus()).as(result.errorOutput()).isZero();
         JsonNode root = Json.MAPPER.readTree(result.output());
         JsonNode report = root.at("/rates/0/report");
@@ -42,6 +45,8 @@ class CapacityCommandTest {
                 .containsExactly("front", "index", "storage");
         assertThat(report.at("/events_per_operation/frames").asDouble()).isPositive();
         assertThat(logDirectory.resolve("storage1.log")).isNotEmptyFile();
+        assertThat(result.errorOutput()).containsOnlyOnce("The graph is already loaded");
+        assertThat(ClusterFile.read(loadedDirectory).nodeArguments()).isEmpty();
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.stratagraph.verification.simulator.cost;
 
-import java.util.stream.Gatherers;
 import io.micrometer.core.instrument.Counter;
 import io.stratagraph.bench.data.Mix;
 import io.stratagraph.bench.load.DatasetBatches;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Gatherers;
 
 /** Counts the costs of one mix on a simulated cluster without faults. See journal/decisions/simulated-costs.md. */
 final class CostRun {
@@ -87,7 +87,9 @@ final class CostRun {
 
     Map<String, Map<Cost, Double>> countCosts() throws IOException {
         startCluster();
-        traffic.getWarmUpRequests().stream().gather(Gatherers.windowFixed(WARM_UP_BURST_SIZE)).forEach(this::sendConcurrently);
+        traffic.getWarmUpRequests().stream()
+                .gather(Gatherers.windowFixed(WARM_UP_BURST_SIZE))
+                .forEach(this::sendConcurrently);
         Map<String, Map<Cost, Double>> rows = new LinkedHashMap<>();
         for (CostTraffic.Sample sample : traffic.getSamples()) {
             rows.put(sample.name(), countUnderLoad(sample.concurrentRequests()));
@@ -128,7 +130,8 @@ final class CostRun {
         Map<Cost, Double> loaded = countDuring(() -> sendConcurrently(requests));
         Duration duration = Duration.ofNanos(simulation.getNanos() - startNanos);
         countDuring(() -> simulation.runFor(duration))
-                .forEach((cost, idleValue) -> loaded.merge(cost, idleValue, (total, idle) -> Math.max(0, total - idle) / requests.size()));
+                .forEach((cost, idleValue) ->
+                        loaded.merge(cost, idleValue, (total, idle) -> Math.max(0, total - idle) / requests.size()));
         return loaded;
     }
 

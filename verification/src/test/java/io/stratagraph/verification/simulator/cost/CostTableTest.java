@@ -22,7 +22,8 @@ class CostTableTest {
 
     @Test
     void listsOnlyChangesBeyondTheMargins() {
-        assertThat(createTable("standard/one_hop", 3.1, 10_400).listChanges(RECORDED)).isEmpty();
+        assertThat(createTable("standard/one_hop", 3.1, 10_400).listChanges(RECORDED))
+                .isEmpty();
         assertThat(createTable("standard/one_hop", 4, 5_000).listChanges(RECORDED))
                 .map(CostTable.Change::toString)
                 .containsExactly(
@@ -32,7 +33,9 @@ class CostTableTest {
 
     @Test
     void countsAnUnrecordedOperationAsGrowth() {
-        assertThat(createTable("standard/new", 3, 10_000).listChanges(RECORDED)).hasSize(2).allMatch(CostTable.Change::isGrowth);
+        assertThat(createTable("standard/new", 3, 10_000).listChanges(RECORDED))
+                .hasSize(2)
+                .allMatch(CostTable.Change::isGrowth);
     }
 
     private static CostTable createTable(String rowName, double roundTripCount, double frontBytes) {

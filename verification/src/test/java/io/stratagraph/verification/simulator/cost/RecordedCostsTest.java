@@ -17,7 +17,8 @@ class RecordedCostsTest {
         CostTable table = CostProcess.countCosts(1, List.of());
         assertThat(table.rows()).containsOnlyKeys(recorded.rows().keySet());
         assertThat(table.listChanges(recorded))
-                .as("If these costs are intended, run `bin/simulate --costs --record` and give the reason in the commit")
+                .as(
+                        "If these costs are intended, run `bin/simulate --costs --record` and give the reason in the commit")
                 .noneMatch(CostTable.Change::isGrowth);
         assertThat(table.rows().get("standard/mixed"))
                 .as("A count of 0 means that its counter is disconnected")
