@@ -103,7 +103,7 @@ final class SimulatedClient {
 
     CompletableFuture<?> loadBatch(LoadBatch batch) {
         return front.call(
-                _ -> dispatcher.runOperation(_ -> {}, LoadOperation.create(front.transactions()), batch.toBytes()));
+                _ -> dispatcher.runOperation(_ -> {}, "", LoadOperation.create(front.transactions()), batch.toBytes()));
     }
 
     /** Sends the bytes that a stock driver would. {@link #receiveResponses} passes the results to {@code listener}. */
