@@ -29,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Gatherers;
 
 /** Counts the costs of one mix on a simulated cluster without faults. See journal/decisions/simulated-costs.md. */
 final class CostRun {
@@ -53,9 +52,6 @@ final class CostRun {
             ReadPolicy.LEADER);
 
     private static final int BATCH_ROW_COUNT = 1_000;
-
-    /** An index node copies one searched index to its heap after each burst. */
-    private static final int WARM_UP_BURST_SIZE = 750;
 
     /** Each front server gets about what one gets at the capacity of a local cluster: 10,000 operations/s, or 2,500 writes/s. */
     private static final long REQUEST_INTERVAL_NANOS = 50_000;
@@ -87,9 +83,7 @@ final class CostRun {
 
     Map<String, Map<Cost, Double>> countCosts() throws IOException {
         startCluster();
-        traffic.getWarmUpRequests().stream()
-                .gather(Gatherers.windowFixed(WARM_UP_BURST_SIZE))
-                .forEach(this::sendConcurrently);
+        traffic.getWarmUpBursts().forEach(this::sendConcurrently);
         Map<String, Map<Cost, Double>> rows = new LinkedHashMap<>();
         for (CostTraffic.Sample sample : traffic.getSamples()) {
             rows.put(sample.name(), countUnderLoad(sample.concurrentRequests()));

@@ -8,6 +8,7 @@ import io.stratagraph.bench.client.Query;
 import io.stratagraph.bench.data.Dataset;
 import io.stratagraph.bench.data.DatasetSpec;
 import io.stratagraph.bench.data.Mix;
+import io.stratagraph.bench.traffic.Category;
 import io.stratagraph.bench.traffic.Operation;
 import io.stratagraph.bench.traffic.Queries;
 import io.stratagraph.bench.traffic.Request;
@@ -27,6 +28,9 @@ final class CostTraffic {
     /** With 0.04 writes per edge, the most frequent keys have reached the limits of the traversals. */
     private static final int WARM_UP_COUNT = 6_000;
 
+    /** A burst of one search makes the index nodes copy its index to their heaps, which must not count as a later search's cost. */
+    private static final int SEARCH_WARM_UP_COUNT = 100;
+
     private static final int MIXED_COUNT = 3_000;
     private static final int CONCURRENT_COUNT = 500;
     private static final int SEQUENTIAL_COUNT = 100;
@@ -42,7 +46,7 @@ final class CostTraffic {
     }
 
     private final Dataset dataset;
-    private final List<Request> warmUpRequests;
+    private final List<List<Request>> warmUpBursts = new ArrayList<>();
     private final List<Sample> samples = new ArrayList<>();
     private final Queries queries;
     private final AnswerChecker checker;
@@ -54,7 +58,7 @@ final class CostTraffic {
         List<Request> requests = LongStream.range(0, SCHEDULE.operationCount())
                 .mapToObj(new RequestSampler(writes)::getRequest)
                 .toList();
-        this.warmUpRequests = requests.subList(0, WARM_UP_COUNT);
+        warmUpBursts.add(requests.subList(0, WARM_UP_COUNT));
         int mixedEnd = WARM_UP_COUNT + SEQUENTIAL_COUNT + MIXED_COUNT;
         samples.add(new Sample(mix + "/mixed", requests.subList(WARM_UP_COUNT, mixedEnd)));
         WriteOutcomes outcomes = new WriteOutcomes(writes);
@@ -67,6 +71,9 @@ final class CostTraffic {
                 int count = SEQUENTIAL_COUNT + CONCURRENT_COUNT;
                 samples.add(
                         new Sample(mix + "/" + operation.name().toLowerCase(Locale.ROOT), matches.subList(0, count)));
+                if (operation.getCategory() == Category.SEARCH) {
+                    warmUpBursts.add(matches.subList(count, count + SEARCH_WARM_UP_COUNT));
+                }
                 matches.stream()
                         .skip(count)
                         .filter(Request::isWrite)
@@ -80,8 +87,8 @@ final class CostTraffic {
         return dataset;
     }
 
-    List<Request> getWarmUpRequests() {
-        return warmUpRequests;
+    List<List<Request>> getWarmUpBursts() {
+        return warmUpBursts;
     }
 
     /** Returns the whole mix, and then each operation alone. */
