@@ -53,3 +53,10 @@ restarted, with the messages that 0.3.0 has.
 bugs `resume-metadata-at-once` and `resume-beside-restarted-voter`. It replaces `restartedMajorityServesANewFrontServerWhileTheThirdVoterIsDown`,
 which asserted the opposite. `verification/known-issues/front_follows_decommissioned_nodes.py` now passes on real processes.
 So did the same steps with one decommissioned node on the released 0.3.0. Beside a running voter of that release, a restarted replica was active 0.18 s after it opened.
+
+| Further check | Result |
+| --- | --- |
+| The simulator, with the change alone: 3,000 default seeds and 2,000 with `--lose-majority` | Pass |
+| The test of decommissioned majorities with 160 seeds instead of 8 | Passes |
+| `fault-run --scenario second_restart`, once, on a busy host | Every key is writable 0.68 s after the port opens; the limit is 2 s |
+| Four storage nodes stop and three return, with and without their restart records | `cluster status` names the decommission, which needs no `--accept-data-loss`. All 40 vertices remain |
