@@ -24,7 +24,7 @@
         <include>CONTRIBUTING.md</include>
         <include>journal/**</include>
         <include>bench/fraud-queries/README.md</include>
-        <include>bench/src/main/java/io/stratagraph/bench/traffic/Queries.java</include>
+        <include>bench/src/main/java/io/stratagraph/bench/traffic/*Queries.java</include>
         <include>bench/src/main/resources/**/*.txt</include>
       </includes>
       <excludes>
