@@ -296,3 +296,9 @@ one node stayed between 29 and 327 MiB for 22 minutes, without a trend.
 ## Rolling restart
 
 With 14 nodes on one host and half of the highest rate within the latency limits, no request failed, and p99 rose from 14 to at most 66 ms.
+
+## Contended keys
+
+One vertex takes 5,000 writes a second beside 1,000 reads with a write p99 of 16 to 20 ms, and one counter takes 1,000
+increments a second with a p99 of 16 to 39 ms (release 0.1.0, `bench hot-key` and `bench counter`, three runs, 3 front and 4 storage
+processes on a busy 32-core host).
