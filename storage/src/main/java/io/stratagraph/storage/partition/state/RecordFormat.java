@@ -12,7 +12,7 @@ import java.util.function.ToLongFunction;
  *
  * @param name names the records in an error message
  * @param erasedRecord stands for a trimmed record in a chunk that is kept, so that an idle partition keeps no deleted value. It is never served
- * @param packer converts a full segment to its form in memory
+ * @param packer converts the immutable records of a segment to its form in memory
  */
 record RecordFormat<T>(
         String name,

@@ -191,7 +191,7 @@ public class SequencedLog<T> {
 
     private EncodedSegment<T> encodePartialSegment() {
         return new EncodedSegment<>(
-                partialSegment.start(), getEnd(), format.packer().apply(partialSegment.records()));
+                partialSegment.start(), getEnd(), format.packer().apply(List.copyOf(partialSegment.records())));
     }
 
     /**
