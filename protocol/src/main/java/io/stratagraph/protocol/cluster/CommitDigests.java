@@ -1,36 +1,41 @@
 package io.stratagraph.protocol.cluster;
 
+import io.stratagraph.model.SlotTable;
 import java.util.Arrays;
 
 /**
- * One partition's digest of its common commits with each other partition: the epoch in which counting began plus their transaction
- * ids. Until a repair has finished, it also keeps the <b>repair timestamp</b>, the highest commit timestamp from before the repair's
- * first attempt. All is held in the array that the partition's header and {@link RecoveryMethods.Report} carry:
+ * One partition's digest of its common commits with each other partition: a seed plus their transaction ids. The seed is the epoch in
+ * which counting began, or 0 if one of the two was created later. Until a repair has finished, it also keeps the <b>repair
+ * timestamp</b>, the highest commit timestamp from before the repair's first attempt. All is held in the array that the partition's
+ * header and {@link RecoveryMethods.Report} carry:
  *
  * <pre>
- * empty                                            counting has not begun
- * digest... [repairTimestamp]                      dense: indexed by partition id
- * MARKER seed repairTimestamp id... digest...      sparse: in id order; an absent id has the digest seed
+ * empty                                                    counting has not begun
+ * digest... [repairTimestamp]                              dense: indexed by partition id
+ * MARKER seed idLimit repairTimestamp id... digest...      sparse: in id order; an absent id below idLimit has the seed
  * </pre>
  *
  * <p>The sparse layout arises only under a slot table that is not dense. A dense array starts with the marker no more probably than two
  * different digests are equal.
  */
 public final class CommitDigests {
-    /** The {@code partitionCount} of a cluster whose slot table is not dense. */
-    public static final int SPARSE_PARTITION_COUNT = 0;
-
     private static final long MARKER = Long.MIN_VALUE;
     private static final long NO_TIMESTAMP = -1;
     private static final int SEED_INDEX = 1;
-    private static final int TIMESTAMP_INDEX = 2;
-    private static final int FIRST_ID_INDEX = 3;
+    private static final int ID_LIMIT_INDEX = 2;
+    private static final int TIMESTAMP_INDEX = 3;
+    private static final int FIRST_ID_INDEX = 4;
 
     private long[] values;
 
     /** Uses {@code values} without a copy. */
     public CommitDigests(long[] values) {
         this.values = values;
+    }
+
+    /** Returns the {@code partitionCount} of a recovery step: the next partition id, negated unless {@code slots} is dense. */
+    public static int encodePartitionCount(SlotTable slots) {
+        return slots.isDense() ? slots.getNextPartitionId() : -slots.getNextPartitionId();
     }
 
     public long[] toArray() {
@@ -41,10 +46,15 @@ public final class CommitDigests {
         return values.length > 0;
     }
 
-    /** Begins to count from {@code seed}, and discards the repair timestamp. */
+    /** Under a sparse table the others may be counting already, with a seed of 0 for this one. */
+    public void beginCounting(int partitionCount, long epoch) {
+        resetDigests(partitionCount, partitionCount < 0 ? 0 : epoch);
+    }
+
+    /** Begins to count from {@code seed}, as all partitions do together after a repair, and discards the repair timestamp. */
     public void resetDigests(int partitionCount, long seed) {
-        if (partitionCount == SPARSE_PARTITION_COUNT) {
-            values = new long[] {MARKER, seed, NO_TIMESTAMP};
+        if (partitionCount < 0) {
+            values = new long[] {MARKER, seed, -partitionCount, NO_TIMESTAMP};
         } else {
             values = new long[partitionCount];
             Arrays.fill(values, seed);
@@ -56,7 +66,7 @@ public final class CommitDigests {
             return partition < values.length ? values[partition] : 0;
         }
         int index = searchId(partition);
-        return index < 0 ? values[SEED_INDEX] : values[index + getIdCount()];
+        return index < 0 ? getSeed(partition) : values[index + getIdCount()];
     }
 
     /** Has no effect until counting has begun. */
@@ -68,7 +78,7 @@ public final class CommitDigests {
             int index = searchId(partition);
             if (index < 0) {
                 index = -index - 1;
-                insertValue(index + getIdCount(), values[SEED_INDEX]);
+                insertValue(index + getIdCount(), getSeed(partition));
                 insertValue(index, partition);
             }
             values[index + getIdCount()] += transactionId;
@@ -77,7 +87,7 @@ public final class CommitDigests {
 
     /** Keeps {@code timestamp} unless an earlier attempt has kept one. */
     public void keepRepairTimestamp(int partitionCount, long timestamp) {
-        if (isSparse() || partitionCount == SPARSE_PARTITION_COUNT) {
+        if (isSparse() || partitionCount < 0) {
             convertToSparse();
             if (values[TIMESTAMP_INDEX] == NO_TIMESTAMP) {
                 values[TIMESTAMP_INDEX] = timestamp;
@@ -100,6 +110,10 @@ public final class CommitDigests {
         return isCounting() && values[0] == MARKER;
     }
 
+    private long getSeed(int partition) {
+        return partition < values[ID_LIMIT_INDEX] ? values[SEED_INDEX] : 0;
+    }
+
     private int getIdCount() {
         return (values.length - FIRST_ID_INDEX) / 2;
     }
@@ -108,7 +122,7 @@ public final class CommitDigests {
         return Arrays.binarySearch(values, FIRST_ID_INDEX, FIRST_ID_INDEX + getIdCount(), partition);
     }
 
-    /** The dense layout has no seed. Its digest of every further id is 0 on all partitions, and stays so. */
+    /** Every id that had the seed gets an entry, so the limit is 0. */
     private void convertToSparse() {
         if (!isSparse()) {
             long[] sparse = new long[FIRST_ID_INDEX + 2 * values.length];

@@ -74,7 +74,7 @@ public final class RecoveryMethods {
      * A change of a partition's status. It is part of the partition's log.
      *
      * @param timestamp for {@link Status#REPAIRING}, a timestamp above those of all earlier epochs
-     * @param partitionCount of a dense slot table, and otherwise {@link CommitDigests#SPARSE_PARTITION_COUNT}
+     * @param partitionCount from {@link CommitDigests#encodePartitionCount}
      */
     public record Step(long epoch, Status status, long timestamp, int partitionCount) {}
 

@@ -1,6 +1,5 @@
 package io.stratagraph.protocol.cluster;
 
-import static io.stratagraph.protocol.cluster.CommitDigests.SPARSE_PARTITION_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
@@ -12,6 +11,7 @@ import net.jqwik.api.Property;
 
 class CommitDigestsTest {
     private static final long SEED = 700;
+    private static final int SPARSE_PARTITION_COUNT = -60_001;
 
     @Example
     void keepsTheDenseLayoutWhileNoIdIsAdded() {
@@ -33,12 +33,27 @@ class CommitDigestsTest {
     @Example
     void countsACommitWithAnIdBeyondTheDenseArray() {
         CommitDigests digests = new CommitDigests(new long[] {700, 705});
-        long initialDigest = digests.getDigest(9);
 
         digests.addCommit(9, 5);
 
-        assertThat(digests.toArray()).containsExactly(Long.MIN_VALUE, initialDigest, -1, 0, 1, 9, 700, 705, 5);
-        assertThat(digests.getDigest(8)).isEqualTo(initialDigest);
+        assertThat(digests.toArray()).containsExactly(Long.MIN_VALUE, 0, 0, -1, 0, 1, 9, 700, 705, 5);
+        assertThat(digests.getDigest(8)).isZero();
+    }
+
+    @Example
+    void agreesWithAPartitionThatBeginsToCountLater() {
+        for (int partitionCount : new int[] {3, -3}) {
+            CommitDigests earlier = new CommitDigests(new long[0]);
+            CommitDigests later = new CommitDigests(new long[0]);
+            earlier.resetDigests(partitionCount, SEED);
+            assertThat(earlier.getDigest(3)).isEqualTo(later.getDigest(0));
+
+            later.beginCounting(-4, SEED + 1);
+            earlier.addCommit(3, 5);
+            later.addCommit(0, 5);
+
+            assertThat(earlier.getDigest(3)).isEqualTo(later.getDigest(0)).isEqualTo(5);
+        }
     }
 
     @Example

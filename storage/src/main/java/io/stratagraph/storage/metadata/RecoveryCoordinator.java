@@ -1,6 +1,5 @@
 package io.stratagraph.storage.metadata;
 
-import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.audit.GraphAudit;
 import io.stratagraph.protocol.cluster.ClusterMap;
@@ -292,12 +291,12 @@ final class RecoveryCoordinator {
 
     /** Completes when every partition has {@code status} in {@code epoch} and no pending transaction. */
     private CompletableFuture<Map<Integer, Report>> advancePartitions(long epoch, Status status, long timestamp) {
-        SlotTable slots = mapSupplier.get().slots();
+
         Step step = new Step(
                 epoch,
                 status,
                 timestamp,
-                slots.isDense() ? slots.getServingCount() : CommitDigests.SPARSE_PARTITION_COUNT);
+                CommitDigests.encodePartitionCount(mapSupplier.get().slots()));
         long deadlineNanos = loop.getNanos() + STEP_TIMEOUT_NANOS;
         return callAllPartitions(partition -> advancePartition(partition, step, deadlineNanos));
     }

@@ -22,8 +22,11 @@ import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.protocol.transaction.TransactionRecovery;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.KeyValueStore;
+import io.stratagraph.runtime.WriteBatch;
 import io.stratagraph.simulation.Simulation;
 import io.stratagraph.storage.StorageNode;
+import io.stratagraph.storage.partition.state.PartitionKeys;
 import io.stratagraph.transaction.GraphTransaction;
 import io.stratagraph.transaction.read.Scan;
 import io.stratagraph.verification.simulator.cluster.ClusterNode;
@@ -31,6 +34,7 @@ import io.stratagraph.verification.simulator.cluster.FrontProcess;
 import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
 import io.stratagraph.verification.simulator.cluster.SimulatedLayout;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -118,6 +122,44 @@ class PartitionSetTest {
         assertThat(recoverTransaction(500)).isEqualTo(TransactionMethods.ResolveRequest.ABORTED);
     }
 
+    /** Partition 0 has counted its commits in an array for two ids. A difference to a target would be taken for a lost commit. */
+    @Test
+    void resumesAfterAPowerFailureThatFollowsACommitWithNewIds() {
+        setPartitions(createSource(State.RETIRED), createTargets(State.SERVING));
+        waitForGroups(0, SOURCE, 7, 500);
+        addVertices(30);
+
+        cluster.getNodes(NodeRole.STORAGE).forEach(node -> node.getMachine().crash());
+        cluster.getNodes(NodeRole.STORAGE).forEach(ClusterNode::start);
+
+        cluster.waitUntilReady(TIMEOUT);
+        assertThat(scanVertices(beginRead())).hasSize(30);
+    }
+
+    /** A crash between the removal of a replica's log and that of its state leaves such keys. */
+    @Test
+    void deletesTheStoredStateOfADeletedPartitionAtTheStart() {
+        setPartitions(createSource(State.SERVING), List.of());
+        ClusterNode node = cluster.getNode("storage3");
+        byte[] deletedKey = Arrays.copyOf(new PartitionKeys(400).getPrefix(), 8);
+        byte[] laterKey = Arrays.copyOf(new PartitionKeys(501).getPrefix(), 8);
+        simulation.await(Futures.callOnLoop(node.getRuntime().getLoop(), () -> {
+            openStore(node).write(new WriteBatch().put(deletedKey, new byte[1]).put(laterKey, new byte[1]));
+            return openStore(node).flush();
+        }));
+
+        node.getMachine().kill();
+        node.start();
+        waitForGroups(0, SOURCE);
+
+        assertThat(openStore(node).get(deletedKey)).isNull();
+        assertThat(openStore(node).get(laterKey)).isNotNull();
+    }
+
+    private static KeyValueStore openStore(ClusterNode node) {
+        return node.getRuntime().openStore("state", PartitionKeys.getBloomPrefixLength());
+    }
+
     private long recoverTransaction(int otherParticipant) {
         long timestamp = front.view().getLatestTimestamp();
         PrepareRecord record = new PrepareRecord(
@@ -179,20 +221,21 @@ class PartitionSetTest {
     }
 
     private void waitForGroups(Integer... partitions) {
-        cluster.waitUntilEmpty(
-                "these nodes have other groups",
-                TIMEOUT,
-                () -> cluster.getNodes(NodeRole.STORAGE).stream()
-                        .filter(node -> node.findStorage() == null
-                                || !node.findStorage().listGroups().stream()
-                                        .map(RaftGroup::getGroupId)
-                                        .filter(id -> id != ClusterMap.METADATA_PARTITION)
-                                        .sorted()
-                                        .toList()
-                                        .equals(List.of(partitions)))
-                        .toList());
+        cluster.waitUntilEmpty("these nodes have other groups", TIMEOUT, () -> listNodesWithOtherGroups(partitions));
         simulation.runFor(Duration.ofSeconds(3));
         cluster.waitUntilReady(TIMEOUT);
+    }
+
+    private List<ClusterNode> listNodesWithOtherGroups(Integer... partitions) {
+        return cluster.getNodes(NodeRole.STORAGE).stream()
+                .filter(node -> node.findStorage() == null
+                        || !node.findStorage().listGroups().stream()
+                                .map(RaftGroup::getGroupId)
+                                .filter(id -> id != ClusterMap.METADATA_PARTITION)
+                                .sorted()
+                                .toList()
+                                .equals(List.of(partitions)))
+                .toList();
     }
 
     private void addVertices(int count) {

@@ -127,9 +127,12 @@ public final class EpochState {
             needsRepair = true;
             // The repair's own commits raise that timestamp, by which a later attempt tells the intact partition.
             commitDigests.keepRepairTimestamp(step.partitionCount(), highestCommitTimestamp);
-        } else if (status == Status.REPAIRING || !commitDigests.isCounting()) {
+        } else if (status == Status.REPAIRING) {
             needsRepair = false;
             commitDigests.resetDigests(step.partitionCount(), epoch);
+        } else if (!commitDigests.isCounting()) {
+            needsRepair = false;
+            commitDigests.beginCounting(step.partitionCount(), epoch);
         }
         epoch = step.epoch();
         status = step.status();
