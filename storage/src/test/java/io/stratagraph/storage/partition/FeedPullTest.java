@@ -21,6 +21,7 @@ import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.storage.partition.state.PartitionKeys;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -78,6 +79,17 @@ class FeedPullTest {
         assertThat(blocked.transactions()).isEmpty();
         assertThat(blocked.cursor().version().commitTimestamp()).isEqualTo(vote - 1);
         assertThat(readValues(blocked.cursor(), SMALL_PAGE_BYTES)).isEqualTo(listValues(-1, 300));
+    }
+
+    @Test
+    void aLaterPrepareWithAnOldAttemptTimestampCommitsAboveThePull() {
+        FeedCursor start = turnFeedOn(LONG_RETENTION);
+        TransactionKey key = client.createKey();
+        FeedCursor cursor = readPage(start, PAGE_BYTES).cursor();
+
+        assertThat(cursor.version().commitTimestamp()).isGreaterThan(key.attemptTimestamp());
+        assertThat(prepareAtFirstPartition(key, setValue(vertex, 1)))
+                .isGreaterThan(cursor.version().commitTimestamp());
     }
 
     @Test
@@ -140,15 +152,19 @@ class FeedPullTest {
     void aDeposedLeaderResolvesNothingAboveItsLease() {
         FeedCursor start = turnFeedOn(LONG_RETENTION);
         SimulatedNode deposed = cluster.getLeader(0);
-        deposed.pause();
-        cluster.runForMillis(5_000);
-        client.commit(setValue(vertex, 1));
+        StorageClient writer = cluster.addClient();
+        // With a slow clock, it does not notice that it has lost its followers.
+        deposed.adjustClock(Duration.ZERO, 0.001);
         cluster.simulation.getNetwork().partition(List.of(deposed), cluster.getOtherNodes(deposed));
-        FeedMethods.Read read = new FeedMethods.Read(0, start.epoch(), 1, client.getTimestamp());
+        cluster.simulation.getNetwork().partition(List.of(deposed), List.of(writer.node));
+        cluster.runForMillis(5_000);
+        writer.commit(setValue(vertex, 1));
+        FeedMethods.Read read = new FeedMethods.Read(0, start.epoch(), 1, writer.getTimestamp());
+        assertThat(cluster.getGroup(deposed, 0).isLeaderReady()).isTrue();
         CompletableFuture<FeedMethods.PullResponse> response =
                 client.call(deposed, FeedMethods.PULL, new FeedMethods.PullRequest(read, start, PAGE_BYTES));
-        cluster.runForMillis(50);
-        deposed.resume();
+        cluster.runForMillis(500);
+        deposed.adjustClock(Duration.ZERO, 1);
 
         assertThat(cluster.await(response).redirect()).isNotNull();
     }

@@ -1,6 +1,7 @@
 package io.stratagraph.verification.simulator;
 
 import io.stratagraph.model.schema.FeedConfig;
+import io.stratagraph.protocol.cluster.RecoveryMethods;
 import io.stratagraph.simulation.Simulation;
 import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
 import io.stratagraph.verification.simulator.history.FeedSpan;
@@ -15,6 +16,7 @@ final class FeedScenario {
     private static final int FEED_SEED_INTERVAL = 3;
     private static final FeedConfig LONG_RETENTION = new FeedConfig(3600);
 
+    private final SimulatedCluster cluster;
     private final Simulation simulation;
     private final RandomGenerator random;
     private final SchemaOperator schemaOperator;
@@ -24,6 +26,7 @@ final class FeedScenario {
     private boolean isStarted;
 
     FeedScenario(SimulatedCluster cluster, SchemaOperator schemaOperator, boolean losesMajority) {
+        this.cluster = cluster;
         this.simulation = cluster.getSimulation();
         this.random = simulation.getRandom();
         this.schemaOperator = schemaOperator;
@@ -33,6 +36,15 @@ final class FeedScenario {
                 ? null
                 : expiresCursors ? new FeedConfig(random.nextInt(1, 4)) : LONG_RETENTION;
         this.mayRefuseReader = expiresCursors || losesMajority;
+        // A power cut also causes a repair if a partition has not yet logged that a unique index is ready.
+        simulation.getNetwork().addInterceptor(message -> {
+            mayRefuseReader |= message.getMethod().id() == RecoveryMethods.ADVANCE.id()
+                    && message.decodeRequest(RecoveryMethods.ADVANCE).orElse(null)
+                            instanceof RecoveryMethods.StepRequest(int _, RecoveryMethods.Step step)
+                    && step != null
+                    && step.status() == RecoveryMethods.Status.REPAIRING;
+            return false;
+        });
     }
 
     /** Adds the feed to the next schema, and follows it from then on. */
@@ -63,6 +75,14 @@ final class FeedScenario {
                 schemaOperator.setFeed(config);
                 schemaOperator.changeSchema();
             });
+        }
+    }
+
+    /** Adds the feed to the schema again if the loss of a majority has taken the whole schema. */
+    void restoreLostSchema() {
+        if (isStarted
+                && cluster.getReadyFronts().getFirst().view().getMap().schema().feed() == null) {
+            schemaOperator.changeSchema();
         }
     }
 

@@ -136,6 +136,7 @@ public final class SeedRun {
             baseline = new MajorityLossPhase(cluster, clients, commits, schemaOperator, this::sendRandomRequest, log)
                     .run();
             executeOperation(workload.readEverything());
+            feed.restoreLostSchema();
         }
 
         if (upgrade != null) {
