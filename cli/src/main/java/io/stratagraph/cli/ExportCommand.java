@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -45,6 +46,8 @@ final class ExportCommand implements Callable<Integer> {
     @Mixin
     private OutputOptions output;
 
+    private @Nullable String cursor;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         job.checkLabels("--vertex-labels");
@@ -55,8 +58,11 @@ final class ExportCommand implements Callable<Integer> {
                         job.openConnection(output),
                         "export --vertex-labels %s --edge-labels %s".formatted(vertexLabels, edgeLabels),
                         resumes,
-                        new GraphExporter(vertexLabels, edgeLabels)::writeFiles);
-        output.printResult(
+                        (snapshot, files) -> {
+                            cursor = snapshot.findFeedCursor();
+                            return new GraphExporter(vertexLabels, edgeLabels).writeFiles(snapshot, files);
+                        });
+        output.printSnapshotResult(
                 summary,
                 String.format(
                         Locale.ROOT,
@@ -64,7 +70,8 @@ final class ExportCommand implements Callable<Integer> {
                         summary.vertexCount(),
                         summary.edgeCount(),
                         directory,
-                        (System.nanoTime() - startNanos) / 1e9));
+                        (System.nanoTime() - startNanos) / 1e9),
+                cursor);
         return 0;
     }
 }

@@ -31,6 +31,7 @@ import picocli.CommandLine.Command;
             QueriesCommand.class,
             LoadCommand.class,
             ExportCommand.class,
+            ChangesCommand.class,
             ComponentsCommand.class,
             UserCommand.class,
             SchemaCommand.class,

@@ -7,6 +7,7 @@ import io.stratagraph.front.admin.VertexOperations;
 import io.stratagraph.front.admin.index.IndexOperations;
 import io.stratagraph.front.admin.schema.IndexNotices;
 import io.stratagraph.front.admin.schema.SchemaOperations;
+import io.stratagraph.front.feed.ChangeReader;
 import io.stratagraph.front.load.LoadOperation;
 import io.stratagraph.front.load.PropertyOperation;
 import io.stratagraph.front.load.RestoreOperations;
@@ -45,6 +46,7 @@ final class AdminOperations {
         operations.addAll(SchemaOperations.create(runtime, view, transactions));
         operations.addAll(IndexOperations.create(runtime, view));
         operations.addAll(GraphOperations.create(runtime, view));
+        operations.add(ChangeReader.createOperation(runtime.getLoop(), view));
         operations.add(VertexOperations.create(transactions));
         operations.add(LoadOperation.create(transactions));
         operations.addAll(BackupOperations.create(runtime, view));

@@ -9,6 +9,7 @@ import io.stratagraph.client.snapshot.ResumableOutput;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,12 +32,17 @@ final class BackupCreateCommand implements Callable<Integer> {
     @Mixin
     private OutputOptions output;
 
+    private @Nullable String cursor;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         BackupManifest manifest = new ResumableOutput(path)
-                .runJob(job.openConnection(output), "backup create", resumes, BackupWriter::writeBackup);
-        BackupSummary.print(output, "Saved", new BackupDirectory(path), manifest, startNanos);
+                .runJob(job.openConnection(output), "backup create", resumes, (snapshot, files) -> {
+                    cursor = snapshot.findFeedCursor();
+                    return BackupWriter.writeBackup(snapshot, files);
+                });
+        BackupSummary.print(output, "Saved", new BackupDirectory(path), manifest, cursor, startNanos);
         return 0;
     }
 }

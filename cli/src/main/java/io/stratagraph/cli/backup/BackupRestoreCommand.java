@@ -15,6 +15,7 @@ import io.stratagraph.client.load.ServerDiscovery;
 import io.stratagraph.client.schema.SchemaClient;
 import io.stratagraph.client.snapshot.ClusterSnapshot;
 import io.stratagraph.model.CommandException;
+import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.admin.ApplyOptions;
 import io.stratagraph.protocol.backup.BackupMethods.ElementKind;
 import io.stratagraph.protocol.backup.RestoreBatch;
@@ -65,11 +66,12 @@ final class BackupRestoreCommand implements Callable<Integer> {
         AdminClient client = servers.getFirst();
         boolean isResumed = !client.runQuery("g.V().limit(1).id()").isEmpty();
         SchemaClient schema = new SchemaClient(client);
+        SchemaSpec spec = schema.addCurrentFeed(manifest.schema());
         if (isResumed) {
             checkResumable(client, digest);
-            schema.apply(manifest.schema(), ApplyOptions.KEEP_EXISTING, output::printProgress);
+            schema.apply(spec, ApplyOptions.KEEP_EXISTING, output::printProgress);
         } else {
-            schema.apply(manifest.schema(), new ApplyOptions(false, allowDrop, false), output::printProgress);
+            schema.apply(spec, new ApplyOptions(false, allowDrop, false), output::printProgress);
             client.callWithRetries(RestoreBatch.BEGIN_OPERATION, digest.getBytes(StandardCharsets.UTF_8));
         }
         RestoreRequests requests = new RestoreRequests(digest, isResumed);
@@ -89,7 +91,7 @@ final class BackupRestoreCommand implements Callable<Integer> {
                                     manifest.edgeCount(),
                                     String.join("; ", requests.describeOmittedEdges())));
         }
-        BackupSummary.print(output, "Restored", directory, manifest, startNanos);
+        BackupSummary.print(output, "Restored", directory, manifest, null, startNanos);
         return 0;
     }
 

@@ -4,18 +4,24 @@ import io.stratagraph.cli.options.OutputOptions;
 import io.stratagraph.client.backup.BackupDirectory;
 import io.stratagraph.client.backup.BackupManifest;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** The result of each backup command. */
 record BackupSummary(String directory, long vertexCount, long edgeCount, int indexCount, double seconds) {
     static void print(
-            OutputOptions output, String verb, BackupDirectory directory, BackupManifest manifest, long startNanos) {
+            OutputOptions output,
+            String verb,
+            BackupDirectory directory,
+            BackupManifest manifest,
+            @Nullable String cursor,
+            long startNanos) {
         BackupSummary summary = new BackupSummary(
                 directory.path().toString(),
                 manifest.vertexCount(),
                 manifest.edgeCount(),
                 manifest.schema().indexes().size(),
                 (System.nanoTime() - startNanos) / 1e9);
-        output.printResult(
+        output.printSnapshotResult(
                 summary,
                 String.format(
                         Locale.ROOT,
@@ -24,6 +30,7 @@ record BackupSummary(String directory, long vertexCount, long edgeCount, int ind
                         summary.vertexCount,
                         summary.edgeCount,
                         summary.indexCount,
-                        summary.seconds));
+                        summary.seconds),
+                cursor);
     }
 }

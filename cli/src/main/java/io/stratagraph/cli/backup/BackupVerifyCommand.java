@@ -24,7 +24,7 @@ final class BackupVerifyCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         long startNanos = System.nanoTime();
         BackupDirectory directory = new BackupDirectory(path);
-        BackupSummary.print(output, "Verified", directory, directory.verify(), startNanos);
+        BackupSummary.print(output, "Verified", directory, directory.verify(), null, startNanos);
         return 0;
     }
 }

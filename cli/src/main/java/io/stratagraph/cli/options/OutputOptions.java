@@ -1,9 +1,11 @@
 package io.stratagraph.cli.options;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.stratagraph.client.TerminalText;
 import io.stratagraph.protocol.admin.Json;
 import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -31,6 +33,17 @@ public final class OutputOptions {
             }
         } catch (JsonProcessingException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Like {@link #printResult}, and adds the change feed's {@code cursor} at the job's snapshot unless it is null. */
+    public void printSnapshotResult(Record result, String text, @Nullable String cursor) {
+        if (cursor == null) {
+            printResult(result, text);
+        } else {
+            printResult(
+                    Json.MAPPER.<ObjectNode>valueToTree(result).put("cursor", cursor),
+                    text + "\nThe change feed continues at cursor=" + cursor);
         }
     }
 

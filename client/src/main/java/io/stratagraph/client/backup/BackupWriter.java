@@ -29,7 +29,7 @@ public final class BackupWriter {
                 session.snapshot().holders().size(),
                 vertices.recordCount(),
                 edges.recordCount(),
-                session.schema());
+                session.schema().withFeed(null));
         BackupDirectory.complete(
                 output, manifest, Stream.concat(vertices.checksumLines().stream(), edges.checksumLines().stream()));
         return manifest;

@@ -3,7 +3,9 @@ package io.stratagraph.client.schema;
 import io.stratagraph.client.AdminClient;
 import io.stratagraph.client.Retries;
 import io.stratagraph.model.CommandException;
+import io.stratagraph.model.schema.DurationText;
 import io.stratagraph.model.schema.ExpiryRule;
+import io.stratagraph.model.schema.FeedConfig;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.model.schema.SchemaSpec;
@@ -71,6 +73,16 @@ public final class SchemaClient {
                                 .formatted(SchemaChange.describeExpiryRule(rule)));
             }
         }
+    }
+
+    /** Returns {@code spec} with the change feed that the cluster has now. */
+    public SchemaSpec addCurrentFeed(SchemaSpec spec) {
+        SchemaReport.ChangeFeed feed = show().changeFeed();
+        return spec.withFeed(
+                feed == null
+                        ? null
+                        : new FeedConfig(
+                                DurationText.parseSeconds(feed.retention()).orElseThrow()));
     }
 
     private void buildIndexes(Consumer<String> progressListener) {

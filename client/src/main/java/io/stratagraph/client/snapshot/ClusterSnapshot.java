@@ -12,6 +12,7 @@ import io.stratagraph.protocol.backup.BackupMethods.PageRequest;
 import io.stratagraph.protocol.backup.BackupMethods.Selection;
 import io.stratagraph.protocol.backup.BackupMethods.Session;
 import io.stratagraph.protocol.backup.PinnedSnapshot;
+import io.stratagraph.protocol.feed.FeedCursor;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -78,6 +79,12 @@ public final class ClusterSnapshot implements SnapshotSource, AutoCloseable {
 
     public Session getSession() {
         return session;
+    }
+
+    /** Returns the text of the change feed's cursor at this snapshot, or null if the feed is off. */
+    public @Nullable String findFeedCursor() {
+        FeedCursor cursor = session.cursor();
+        return cursor == null ? null : cursor.toString();
     }
 
     /** Sets whether {@link #close} leaves the pins to their idle timeout, so that the job can be resumed. */

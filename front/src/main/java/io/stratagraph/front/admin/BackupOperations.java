@@ -3,6 +3,7 @@ package io.stratagraph.front.admin;
 import io.stratagraph.front.operation.AdminOperation;
 import io.stratagraph.front.operation.Role;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.Version;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.model.schema.SchemaSpec;
@@ -13,6 +14,7 @@ import io.stratagraph.protocol.backup.PinnedSnapshot;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.protocol.feed.FeedCursor;
 import io.stratagraph.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,7 +79,10 @@ public final class BackupOperations {
 
     private CompletableFuture<Session> pinAllPartitions(long timestamp) {
         SchemaSpec schema = getReadySchema(view.getMap().schema(), timestamp);
-        return PinnedSnapshot.pinAllReplicas(runtime, view, timestamp).thenApply(pinned -> new Session(pinned, schema));
+        FeedCursor cursor =
+                schema.feed() == null ? null : new FeedCursor(view.getEpoch(timestamp), Version.getLastAt(timestamp));
+        return PinnedSnapshot.pinAllReplicas(runtime, view, timestamp)
+                .thenApply(pinned -> new Session(pinned, schema, cursor));
     }
 
     /** The data may still violate an index that is being built, so the backup has the unique index that it is to replace. */
@@ -92,7 +97,8 @@ public final class BackupOperations {
             }
         }
         return new SchemaSpec(
-                indexes.stream().map(SchemaSpec.Index::of).toList(), schema.edgeOrders(), schema.expiryRules());
+                        indexes.stream().map(SchemaSpec.Index::of).toList(), schema.edgeOrders(), schema.expiryRules())
+                .withFeed(schema.feed());
     }
 
     private CompletableFuture<byte[]> readPage(PageRequest request) {

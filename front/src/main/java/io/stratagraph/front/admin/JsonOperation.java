@@ -6,6 +6,7 @@ import io.stratagraph.front.operation.Role;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.admin.AdminMethod;
 import io.stratagraph.protocol.admin.Json;
+import io.stratagraph.runtime.work.RequestContext;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
@@ -35,17 +36,22 @@ public final class JsonOperation {
     /** Like {@link #of}. {@code handler} also gets a check that throws once the client has disconnected, to run before each change. */
     public static <Q extends Record, R> AdminOperation ofCancellable(
             AdminMethod<Q, R> method, Role requiredRole, BiFunction<Q, Runnable, CompletableFuture<R>> handler) {
+        return ofContext(method, requiredRole, (request, context) -> handler.apply(request, context::throwIfCancelled));
+    }
+
+    /** Like {@link #of}. {@code handler} also gets the context of the request. */
+    public static <Q extends Record, R> AdminOperation ofContext(
+            AdminMethod<Q, R> method, Role requiredRole, BiFunction<Q, RequestContext, CompletableFuture<R>> handler) {
         return createOperation(
                 method,
                 requiredRole,
-                (body, cancellationCheck) ->
-                        handler.apply(parseRequest(method.name(), body, method.requestType()), cancellationCheck));
+                (body, context) -> handler.apply(parseRequest(method.name(), body, method.requestType()), context));
     }
 
     /** Like the other {@code ofCancellable}, for a command that ignores the request body. */
     public static <R> AdminOperation ofCancellable(
             AdminMethod<Void, R> method, Role requiredRole, Function<Runnable, CompletableFuture<R>> handler) {
-        return createOperation(method, requiredRole, (_, cancellationCheck) -> handler.apply(cancellationCheck));
+        return createOperation(method, requiredRole, (_, context) -> handler.apply(context::throwIfCancelled));
     }
 
     /** Like {@code ofCancellable}, for a command of which only the response is JSON. */
@@ -56,17 +62,17 @@ public final class JsonOperation {
         return createOperation(
                 method,
                 requiredRole,
-                (body, cancellationCheck) ->
-                        handler.apply(new String(body, StandardCharsets.UTF_8), cancellationCheck));
+                (body, context) -> handler.apply(new String(body, StandardCharsets.UTF_8), context::throwIfCancelled));
     }
 
     private static <R> AdminOperation createOperation(
-            AdminMethod<?, R> method, Role requiredRole, BiFunction<byte[], Runnable, CompletableFuture<R>> handler) {
+            AdminMethod<?, R> method,
+            Role requiredRole,
+            BiFunction<byte[], RequestContext, CompletableFuture<R>> handler) {
         return new AdminOperation(
                 method.name(),
                 requiredRole,
-                (body, context) ->
-                        handler.apply(body, context::throwIfCancelled).thenApply(Json::toBytes));
+                (body, context) -> handler.apply(body, context).thenApply(Json::toBytes));
     }
 
     private static <Q> Q parseRequest(String name, byte[] request, Class<Q> requestType) {

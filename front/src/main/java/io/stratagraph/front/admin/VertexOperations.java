@@ -30,18 +30,19 @@ public final class VertexOperations {
     private VertexOperations() {}
 
     public static AdminOperation create(TransactionManager transactions) {
-        return JsonOperation.ofCancellable(
+        return JsonOperation.ofContext(
                 AdminProtocol.DROP_VERTEX,
                 Role.WRITE,
-                (request, cancellationCheck) -> continueDrop(transactions, request, cancellationCheck));
+                (request, context) ->
+                        continueDrop(transactions, request, context.getUserName(), context::throwIfCancelled));
     }
 
     public static CompletableFuture<DropProgress> continueDrop(
-            TransactionManager transactions, DropRequest request, Runnable cancellationCheck) {
+            TransactionManager transactions, DropRequest request, String userName, Runnable cancellationCheck) {
         CompletableFuture<VertexDrop.Progress> step = request.continuation().length == 0
                 ? markVertex(transactions, request, cancellationCheck)
                 : AdminOperation.decodeRequest(CONTINUATION_CODEC, request.continuation())
-                        .runStep(transactions);
+                        .runStep(transactions, userName);
         return step.thenApply(progress -> new DropProgress(
                 progress.removedEdgeCount(),
                 progress.next() == null ? new byte[0] : CONTINUATION_CODEC.toBytes(progress.next())));

@@ -1,12 +1,15 @@
 package io.stratagraph.protocol.backup;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
+import io.stratagraph.protocol.feed.FeedCursor;
 import io.stratagraph.runtime.RpcMethod;
 import io.stratagraph.runtime.work.WorkClass;
 import java.time.Duration;
@@ -56,7 +59,7 @@ public final class BackupMethods {
     /** How long a pin lasts without a read or a renewal. An interrupted job can be resumed within this time. */
     public static final Duration PIN_IDLE_TIMEOUT = Duration.ofMinutes(15);
 
-    public static final Codec<Session> SESSION_CODEC = Codecs.forType(Session.class);
+    public static final Codec<Session> SESSION_CODEC = Codec.of(Session::writeSession, Session::readSession);
     public static final Codec<List<VertexRecord>> VERTICES_CODEC = Codecs.forList(VertexRecord.CODEC);
     public static final Codec<List<ElementId>> IDS_CODEC = Codecs.forList(ElementId.CODEC);
     public static final Codec<List<EdgeRecord>> EDGES_CODEC = Codecs.forList(EdgeRecord.CODEC);
@@ -122,6 +125,29 @@ public final class BackupMethods {
      * A pinned snapshot of the cluster.
      *
      * @param schema the edge orders, and the indexes that were ready
+     * @param cursor where the change feed continues the snapshot; null unless {@code schema} has a feed
      */
-    public record Session(PinnedSnapshot snapshot, SchemaSpec schema) {}
+    public record Session(
+            PinnedSnapshot snapshot,
+            SchemaSpec schema,
+            @Nullable FeedCursor cursor) {
+        private static final Codec<PinnedSnapshot> SNAPSHOT_CODEC = Codecs.forType(PinnedSnapshot.class);
+        private static final Codec<FeedCursor> CURSOR_CODEC = Codecs.forType(FeedCursor.class);
+
+        /** Without a feed, this is the layout of release 0.3.0. */
+        private static void writeSession(ByteWriter writer, Session session) {
+            SNAPSHOT_CODEC.encode(writer, session.snapshot);
+            SchemaSpec.CODEC.encode(writer, session.schema);
+            if (session.cursor != null) {
+                CURSOR_CODEC.encode(writer, session.cursor);
+            }
+        }
+
+        private static Session readSession(ByteReader reader) {
+            return new Session(
+                    SNAPSHOT_CODEC.decode(reader),
+                    SchemaSpec.CODEC.decode(reader),
+                    reader.hasRemaining() ? CURSOR_CODEC.decode(reader) : null);
+        }
+    }
 }

@@ -37,6 +37,11 @@ public final class FeedMerger {
      * @param current follows every transaction that was acknowledged before the page was requested
      */
     public record Page(List<Transaction> transactions, FeedCursor cursor, FeedCursor current) {
+        /** Returns whether the size limit ended the page, and not the present or a pending write. */
+        public boolean isTruncated() {
+            return cursor.version().transactionId() != Long.MAX_VALUE;
+        }
+
         public FeedCursor getCursorAfter(Transaction transaction) {
             return new FeedCursor(cursor.epoch(), transaction.version);
         }

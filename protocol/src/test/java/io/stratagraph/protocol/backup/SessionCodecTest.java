@@ -22,7 +22,7 @@ class SessionCodecTest {
 
     @Test
     void keepsTheReleasedLayoutForDenseIds() {
-        Session session = new Session(PinnedSnapshot.fromLists(7, 8, List.of(0, 1), HOLDERS), SCHEMA);
+        Session session = new Session(PinnedSnapshot.fromLists(7, 8, List.of(0, 1), HOLDERS), SCHEMA, null);
         byte[] released = Codecs.forType(ReleasedSession.class)
                 .toBytes(new ReleasedSession(new ReleasedSnapshot(7, 8, HOLDERS), SCHEMA));
 
@@ -32,9 +32,9 @@ class SessionCodecTest {
 
     @Test
     void keepsSparseIdsInTheirOrder() {
-        Session session = new Session(PinnedSnapshot.fromLists(7, 8, List.of(900, 4), HOLDERS), SCHEMA);
+        Session session = new Session(PinnedSnapshot.fromLists(7, 8, List.of(900, 4), HOLDERS), SCHEMA, null);
 
-        PinnedSnapshot decoded = Codecs.forType(Session.class)
+        PinnedSnapshot decoded = BackupMethods.SESSION_CODEC
                 .fromBytes(BackupMethods.SESSION_CODEC.toBytes(session))
                 .snapshot();
 
@@ -53,7 +53,7 @@ class SessionCodecTest {
     @Test
     void releasedDecoderRefusesSparseIds() {
         byte[] encoded = BackupMethods.SESSION_CODEC.toBytes(
-                new Session(PinnedSnapshot.fromLists(7, 8, List.of(5, 4), HOLDERS), SCHEMA));
+                new Session(PinnedSnapshot.fromLists(7, 8, List.of(5, 4), HOLDERS), SCHEMA, null));
 
         assertThatThrownBy(() -> Codecs.forType(ReleasedSession.class).fromBytes(encoded))
                 .isInstanceOf(MalformedDataException.class);

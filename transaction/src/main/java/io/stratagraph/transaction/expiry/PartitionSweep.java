@@ -180,15 +180,18 @@ final class PartitionSweep {
         if (drops.isEmpty() || sweeper.loop.getNanos() - endNanos >= 0) {
             return CompletableFuture.completedFuture(null);
         }
-        return drops.pollFirstEntry().getValue().runStep(sweeper.transactions).thenCompose(progress -> {
-            VertexDrop next = progress.next();
-            if (next == null) {
-                sweeper.metrics.removedVertices.increment();
-            } else {
-                drops.put(next.vertex(), next);
-            }
-            return continueDrops(endNanos);
-        });
+        return drops.pollFirstEntry()
+                .getValue()
+                .runStep(sweeper.transactions, "")
+                .thenCompose(progress -> {
+                    VertexDrop next = progress.next();
+                    if (next == null) {
+                        sweeper.metrics.removedVertices.increment();
+                    } else {
+                        drops.put(next.vertex(), next);
+                    }
+                    return continueDrops(endNanos);
+                });
     }
 
     private void recordFailure(Throwable error) {

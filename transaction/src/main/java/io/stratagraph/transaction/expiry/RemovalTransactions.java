@@ -22,8 +22,15 @@ final class RemovalTransactions {
     /** Runs {@code body} on a new snapshot, and commits its writes. */
     static <T> CompletableFuture<T> runOnce(
             TransactionManager transactions, Function<GraphTransaction, CompletableFuture<T>> body) {
+        return runOnce(transactions, "", body);
+    }
+
+    /** Like the other overload, on behalf of {@code userName}. */
+    static <T> CompletableFuture<T> runOnce(
+            TransactionManager transactions, String userName, Function<GraphTransaction, CompletableFuture<T>> body) {
         RequestContext context = transactions.createContext(
                 WorkClass.BACKGROUND, transactions.getLoop().getNanos() + TIMEOUT_NANOS);
+        context.setUserName(userName);
 
         return transactions
                 .begin(GraphTransaction.Mode.WRITE, WriteOptions.REMOVAL, context)

@@ -32,15 +32,17 @@ public record VertexDrop(ElementId vertex, @Nullable Direction direction, byte @
         return new VertexDrop(vertex, Direction.OUT, null);
     }
 
-    public CompletableFuture<Progress> runStep(TransactionManager transactions) {
-        return runStep(transactions, Integer.MAX_VALUE);
+    /** {@code userName} is empty unless the step runs for a user's request. */
+    public CompletableFuture<Progress> runStep(TransactionManager transactions, String userName) {
+        return runStep(transactions, userName, Integer.MAX_VALUE);
     }
 
     /** Removes at most {@code maxEdgeCount} edges, and half as many again while they are too large for one transaction. */
-    private CompletableFuture<Progress> runStep(TransactionManager transactions, int maxEdgeCount) {
+    private CompletableFuture<Progress> runStep(TransactionManager transactions, String userName, int maxEdgeCount) {
         int[] plannedCount = {0};
         return RemovalTransactions.runOnce(
                         transactions,
+                        userName,
                         transaction -> transaction
                                 .getReader()
                                 .testVertices(List.of(vertex), VertexQuery.EXISTENCE)
@@ -48,7 +50,7 @@ public record VertexDrop(ElementId vertex, @Nullable Direction direction, byte @
                                         ? planStep(transaction, maxEdgeCount, count -> plannedCount[0] = count)
                                         : CompletableFuture.completedFuture(new Progress(0, null))))
                 .exceptionallyCompose(error -> plannedCount[0] > 1 && RemovalTransactions.isTooLarge(error)
-                        ? runStep(transactions, plannedCount[0] / 2)
+                        ? runStep(transactions, userName, plannedCount[0] / 2)
                         : CompletableFuture.failedFuture(error));
     }
 

@@ -4,6 +4,7 @@ import static io.stratagraph.verification.gremlin.DriverErrors.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -137,6 +138,48 @@ class AccessTest {
     private static String[] createAuthorizationHeader(String user, String password) {
         byte[] pair = (user + ":" + password).getBytes(StandardCharsets.UTF_8);
         return new String[] {"Authorization", "Basic " + Base64.getEncoder().encodeToString(pair)};
+    }
+
+    @Test
+    void namesTheWriterOfEachTransactionToAnyLogin() throws Exception {
+        String[] admin = createAuthorizationHeader("admin", PASSWORD);
+        String[] reader = createAuthorizationHeader("read", PASSWORD);
+        assertThat(https.post("/admin/schema/apply", """
+                {"schema": {"indexes": [], "edge_orders": [], "expiry_rules": [], "feed_retention_seconds": 600},
+                 "options": {"keep_existing": true, "allow_drop": false, "dry_run": false}}""", admin).statusCode()).isEqualTo(200);
+        https.postScript("g.addV('audited').property(id, 'counter').property('total', 0)", admin);
+        // Contended increments share transactions, but only those of one user.
+        IntStream.range(0, 64).parallel().forEach(index -> {
+            String user = index % 2 == 0 ? "write" : "admin";
+            submitScript(
+                    user,
+                    PASSWORD,
+                    "g.V('counter').property('total', values('total').math('_ + 1')).addV('audited').property('by', '%s')"
+                            .formatted(user));
+        });
+        byte[] continuation = {};
+        do {
+            String request = HttpProbe.JSON.writeValueAsString(
+                    Map.of("id", "counter", "id_type", "STRING", "continuation", continuation));
+            continuation = HttpProbe.JSON
+                    .readTree(https.post("/admin/vertex/drop", request, admin).body())
+                    .get("continuation")
+                    .binaryValue();
+        } while (continuation.length > 0);
+
+        assertThat(https.get("/changes").statusCode()).isEqualTo(401);
+        List<JsonNode> lines = HttpProbe.JSON
+                .readerFor(JsonNode.class)
+                .<JsonNode>readValues(https.get("/changes?cursor=earliest&labels=audited", reader)
+                        .body())
+                .readAll();
+        assertThat(lines.stream().flatMap(line -> line.findValuesAsText("by").stream()))
+                .hasSize(256);
+        assertThat(lines)
+                .allSatisfy(line -> assertThat(line.findValuesAsText("by"))
+                        .allMatch(line.get("user").asText()::equals));
+        assertThat(lines.getLast().at("/changes/0/op").asText()).isEqualTo("delete");
+        assertThat(lines.getLast().get("user").asText()).isEqualTo("admin");
     }
 
     @Test

@@ -35,6 +35,7 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.VersionRange;
 import io.stratagraph.protocol.admin.AdminProtocol;
 import io.stratagraph.protocol.admin.Json;
+import io.stratagraph.protocol.feed.ChangesResponse;
 import io.stratagraph.query.language.Query;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
@@ -58,6 +59,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HttpHandler extends ChannelInboundHandlerAdapter {
     private static final String ADMIN_PREFIX = "/admin/";
+    private static final String CHANGES_PATH = "/changes";
     private static final Map<String, PlanTextFormat> PLAN_FORMATS_BY_PATH =
             Map.of("/gremlin/explain", PlanTextFormat.EXPLAIN, "/gremlin/profile", PlanTextFormat.PROFILE);
 
@@ -160,6 +162,8 @@ public final class HttpHandler extends ChannelInboundHandlerAdapter {
                 sendJson(StatusEndpoints.handleQueryStatus(connection, login, decodeParameters()));
             } else if (StatusEndpoints.SUMMARY_PATHS.contains(path)) {
                 sendJson(StatusEndpoints.fetchSummary(connection.getLane()));
+            } else if (path.equals(CHANGES_PATH)) {
+                readChanges(login);
             } else if (!gremlinPath && planFormat == null && !path.startsWith(ADMIN_PREFIX)) {
                 sendFailure(ClientError.invalidHttpRequest(HttpResponseStatus.NOT_FOUND, "unknown path; use /gremlin"));
             } else if (!request.method().equals(HttpMethod.POST)) {
@@ -195,6 +199,33 @@ public final class HttpHandler extends ChannelInboundHandlerAdapter {
                             HttpResponseStatus.OK, "application/json", Unpooled.wrappedBuffer(Json.toBytes(result))));
                 }
             });
+        }
+
+        /** Every role may read the change feed. */
+        private void readChanges(Login login) {
+            if (!request.method().equals(HttpMethod.GET)) {
+                sendFailure(ClientError.invalidHttpRequest(
+                        HttpResponseStatus.METHOD_NOT_ALLOWED,
+                        "method " + request.method() + " is not supported; use GET"));
+                return;
+            }
+            connection
+                    .getLane()
+                    .dispatcher()
+                    .runOperation(
+                            connection::setOperation,
+                            login.userName(),
+                            Objects.requireNonNull(
+                                    connection.getLane().adminOperations().get(ChangesResponse.OPERATION)),
+                            new QueryStringDecoder(request.uri()).rawQuery().getBytes(StandardCharsets.ISO_8859_1))
+                    .thenApply(body -> HttpResponses.createChanges(ChangesResponse.BODY_CODEC.fromBytes(body)))
+                    .whenComplete((response, failure) -> {
+                        if (failure != null) {
+                            sendFailure(ClientError.of(failure));
+                        } else {
+                            sendResponse(response);
+                        }
+                    });
         }
 
         private void runAdminOperation(Login login, String name) {

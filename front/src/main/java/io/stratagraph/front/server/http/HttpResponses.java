@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.stratagraph.front.server.request.ClientError;
+import io.stratagraph.protocol.feed.ChangesResponse;
 import java.nio.charset.StandardCharsets;
 
 /** Builds complete HTTP responses. */
@@ -29,6 +30,16 @@ final class HttpResponses {
         if (status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
             response.headers().setInt(HttpHeaderNames.RETRY_AFTER, RETRY_DELAY_SECONDS);
         }
+        return response;
+    }
+
+    static FullHttpResponse createChanges(ChangesResponse changes) {
+        FullHttpResponse response =
+                create(HttpResponseStatus.OK, "application/x-ndjson", Unpooled.wrappedBuffer(changes.lines()));
+        response.headers()
+                .set("stratagraph-cursor", changes.cursor().toString())
+                .set("stratagraph-current-cursor", changes.current().toString())
+                .set(HttpHeaderNames.CACHE_CONTROL, "no-store");
         return response;
     }
 

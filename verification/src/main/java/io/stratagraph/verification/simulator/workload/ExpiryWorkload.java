@@ -146,7 +146,8 @@ public final class ExpiryWorkload {
     /** Returns the next continuation, which is also empty if the vertex is absent or not marked. */
     private CompletableFuture<byte[]> runDropStep(String id, byte[] continuation) {
         AdminProtocol.DropRequest request = new AdminProtocol.DropRequest(id, AdminProtocol.IdType.ANY, continuation);
-        return operator.callWithRetries(front -> VertexOperations.continueDrop(front.transactions(), request, () -> {})
+        return operator.callWithRetries(front -> VertexOperations.continueDrop(
+                        front.transactions(), request, "", () -> {})
                 .thenApply(DropProgress::continuation)
                 .exceptionallyCompose(error -> Futures.unwrap(error) instanceof StratagraphException refusal
                                 && !refusal.getCode().isTransient()

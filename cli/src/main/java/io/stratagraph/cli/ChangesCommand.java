@@ -1,0 +1,110 @@
+package io.stratagraph.cli;
+
+import io.stratagraph.cli.options.EndpointOptions;
+import io.stratagraph.cli.options.OutputOptions;
+import io.stratagraph.client.FrontServers;
+import io.stratagraph.client.Retries;
+import io.stratagraph.protocol.feed.ChangesResponse;
+import io.stratagraph.protocol.feed.FeedCursor;
+import java.io.PrintWriter;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** The {@code changes} commands. */
+@Command(name = "changes", description = "Read the change feed.", subcommands = ChangesCommand.Tail.class)
+final class ChangesCommand {
+    @Command(
+            name = "tail",
+            description = "Print one JSON line per transaction, in commit order, from the present by default.")
+    @SuppressWarnings("NullAway.Init")
+    static final class Tail implements Callable<Integer> {
+        private static final int PAGE_LIMIT = 20_000;
+        private static final int WAIT_SECONDS = 1;
+
+        /** How long {@code --until-current} retries during an outage. Without it, the command outlasts any. */
+        private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(2);
+
+        private static final Duration NO_TIMEOUT = Duration.ofNanos(Long.MAX_VALUE);
+
+        @Option(
+                names = "--from",
+                paramLabel = "CURSOR",
+                description = "Start after this cursor, or with `earliest` at the oldest change.")
+        private @Nullable String cursor;
+
+        @Option(
+                names = "--since",
+                paramLabel = "TIME",
+                description = "Start at this commit time, in ISO 8601 with an offset.")
+        private @Nullable String since;
+
+        @Option(
+                names = "--labels",
+                paramLabel = "A,B",
+                description = "Print only the changes of elements with these labels.")
+        private @Nullable String labels;
+
+        @Option(names = "--until-current", description = "Exit after all that was acknowledged before the start.")
+        private boolean stopsAtCurrent;
+
+        @Mixin
+        private EndpointOptions endpoint;
+
+        @Mixin
+        private OutputOptions output;
+
+        @Spec
+        private CommandSpec command;
+
+        @Override
+        public Integer call() {
+            if (cursor != null && since != null) {
+                throw new ParameterException(command.commandLine(), "--from and --since exclude each other");
+            }
+            FrontServers servers = endpoint.discoverServers(output);
+            PrintWriter out = command.commandLine().getOut();
+            boolean startsAtPresent = cursor == null && since == null;
+            ChangesResponse page = fetchPage(servers, 0);
+            FeedCursor end = page.current();
+            if (startsAtPresent && !stopsAtCurrent) {
+                output.printProgress("Following the changes from the present");
+            }
+            while (true) {
+                out.write(new String(page.lines(), StandardCharsets.US_ASCII));
+                if (out.checkError()) {
+                    return 1;
+                }
+                cursor = page.cursor().toString();
+                since = page.lines().length > 0 ? null : since;
+                if (stopsAtCurrent && page.cursor().version().compareTo(end.version()) >= 0) {
+                    output.printProgress("Current at cursor=" + cursor);
+                    return 0;
+                }
+                page = fetchPage(servers, stopsAtCurrent ? 0 : WAIT_SECONDS);
+            }
+        }
+
+        private ChangesResponse fetchPage(FrontServers servers, int waitSeconds) {
+            byte[] query = ("limit=" + PAGE_LIMIT + "&wait=" + waitSeconds + formatParameter("cursor", cursor)
+                            + formatParameter("since", since) + formatParameter("labels", labels))
+                    .getBytes(StandardCharsets.UTF_8);
+            return ChangesResponse.BODY_CODEC.fromBytes(Retries.callWithRetries(
+                    stopsAtCurrent ? OUTAGE_TIMEOUT : NO_TIMEOUT,
+                    failure -> output.printProgress("Retrying after " + failure.getMessage()),
+                    () -> servers.callServer(0, server -> server.call(ChangesResponse.OPERATION, query))));
+        }
+
+        private static String formatParameter(String name, @Nullable String value) {
+            return value == null ? "" : "&" + name + "=" + URLEncoder.encode(value, StandardCharsets.UTF_8);
+        }
+    }
+}

@@ -1,0 +1,209 @@
+package io.stratagraph.front.feed;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.protocol.feed.ElementChange;
+import io.stratagraph.protocol.feed.FeedCursor;
+import io.stratagraph.protocol.feed.FeedMerger;
+import io.stratagraph.protocol.feed.TransactionChanges;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.util.Collection;
+import java.util.Date;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The JSON lines of one response. Every stored value has a form, so no transaction can block a reader. Not thread-safe. */
+final class ChangeLines {
+    private static final JsonFactory FACTORY = new JsonFactoryBuilder()
+            .enable(JsonWriteFeature.ESCAPE_NON_ASCII)
+            .rootValueSeparator((String) null)
+            .build();
+    private static final DateTimeFormatter TIME_FORMAT =
+            new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
+
+    private final ChangesQuery query;
+    private final ByteArrayBuilder output = new ByteArrayBuilder();
+    private int lineCount;
+
+    ChangeLines(ChangesQuery query) {
+        this.query = query;
+    }
+
+    int getLineCount() {
+        return lineCount;
+    }
+
+    int getByteCount() {
+        return output.size();
+    }
+
+    byte[] toByteArray() {
+        return output.toByteArray();
+    }
+
+    /** Adds the transactions that the query selects, up to its limit, and returns the cursor after the last one that it examined. */
+    FeedCursor addPage(FeedMerger.Page page) throws IOException {
+        try (JsonGenerator json = FACTORY.createGenerator(output)) {
+            for (FeedMerger.Transaction transaction : page.transactions()) {
+                TransactionChanges decoded = TransactionChanges.decodeRecords(transaction.records());
+                List<ElementChange> changes = query.labels().isEmpty()
+                        ? decoded.changes()
+                        : decoded.changes().stream()
+                                .filter(change -> query.labels().contains(change.label()))
+                                .toList();
+                boolean isEarly = lineCount == 0
+                        && query.since() != null
+                        && decoded.epochMillis() < query.since().toEpochMilli();
+                if (!changes.isEmpty() && !isEarly) {
+                    FeedCursor cursor = page.getCursorAfter(transaction);
+                    writeLine(json, cursor, decoded, changes);
+                    if (++lineCount == query.limit()) {
+                        return cursor;
+                    }
+                }
+            }
+        }
+        return page.cursor();
+    }
+
+    private static void writeLine(
+            JsonGenerator json, FeedCursor cursor, TransactionChanges transaction, List<ElementChange> changes)
+            throws IOException {
+        json.writeStartObject();
+        json.writeStringField("cursor", cursor.toString());
+        json.writeStringField(
+                "transaction", HexFormat.of().toHexDigits(cursor.version().transactionId()));
+        json.writeStringField("commit_time", TIME_FORMAT.format(Instant.ofEpochMilli(transaction.epochMillis())));
+        writeField(json, "user", transaction.userName().isEmpty() ? null : transaction.userName());
+        json.writeArrayFieldStart("changes");
+        for (ElementChange change : changes) {
+            writeChange(json, change);
+        }
+        json.writeEndArray();
+        json.writeEndObject();
+        json.writeRaw('\n');
+    }
+
+    private static void writeChange(JsonGenerator json, ElementChange change) throws IOException {
+        boolean isDeletion = change.operation() == ElementChange.Operation.DELETE;
+        json.writeStartObject();
+        json.writeStringField(
+                "op",
+                switch (change.operation()) {
+                    case CREATE -> "create";
+                    case UPDATE -> "update";
+                    case DELETE -> "delete";
+                });
+        switch (change) {
+            case ElementChange.Vertex vertex -> {
+                json.writeStringField("element", "vertex");
+                writeField(json, "id", vertex.id().toValue());
+                json.writeStringField("label", vertex.label());
+                if (!isDeletion) {
+                    writeVertexProperties(json, vertex.properties());
+                }
+            }
+            case ElementChange.Edge edge -> {
+                json.writeStringField("element", "edge");
+                writeField(json, "id", edge.key().toClientId());
+                json.writeStringField("label", edge.label());
+                writeField(json, "from", edge.key().outVertex().toValue());
+                writeField(json, "to", edge.key().inVertex().toValue());
+                if (!isDeletion) {
+                    writeField(json, "properties", edge.properties());
+                }
+            }
+        }
+        if (change.operation() == ElementChange.Operation.UPDATE) {
+            writeField(json, "removed_properties", change.removedKeys());
+        }
+        json.writeEndObject();
+    }
+
+    /** A key with several values or with meta-properties also gets the meta-properties of each value, which tells it from one list. */
+    private static void writeVertexProperties(JsonGenerator json, Map<String, List<PropertyValue>> properties)
+            throws IOException {
+        boolean hasMetaField = false;
+        json.writeObjectFieldStart("properties");
+        for (Map.Entry<String, List<PropertyValue>> property : properties.entrySet()) {
+            List<PropertyValue> values = property.getValue();
+            writeField(
+                    json,
+                    property.getKey(),
+                    values.size() == 1
+                            ? values.getFirst().value()
+                            : values.stream().map(PropertyValue::value).toList());
+            hasMetaField |= needsMetaField(values);
+        }
+        json.writeEndObject();
+        if (hasMetaField) {
+            json.writeObjectFieldStart("meta_properties");
+            for (Map.Entry<String, List<PropertyValue>> property : properties.entrySet()) {
+                if (needsMetaField(property.getValue())) {
+                    writeField(
+                            json,
+                            property.getKey(),
+                            property.getValue().stream()
+                                    .map(PropertyValue::metaProperties)
+                                    .toList());
+                }
+            }
+            json.writeEndObject();
+        }
+    }
+
+    private static boolean needsMetaField(List<PropertyValue> values) {
+        return values.size() != 1 || !values.getFirst().metaProperties().isEmpty();
+    }
+
+    private static void writeField(JsonGenerator json, String name, @Nullable Object value) throws IOException {
+        json.writeFieldName(name);
+        writeValue(json, value);
+    }
+
+    private static void writeValue(JsonGenerator json, @Nullable Object value) throws IOException {
+        switch (value) {
+            case null -> json.writeNull();
+            case String text -> json.writeString(text);
+            case Boolean flag -> json.writeBoolean(flag);
+            case Long number -> json.writeNumber(number);
+            case Double number -> json.writeNumber(number);
+            case Float number -> json.writeNumber(number);
+            case Number number -> json.writeNumber(number.toString());
+            case Date date -> json.writeString(TIME_FORMAT.format(date.toInstant()));
+            case OffsetDateTime time -> json.writeString(DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(time));
+            case ByteBuffer buffer -> {
+                byte[] bytes = new byte[buffer.remaining()];
+                buffer.duplicate().get(bytes);
+                json.writeBinary(bytes);
+            }
+            case Collection<?> items -> {
+                json.writeStartArray();
+                for (Object item : items) {
+                    writeValue(json, item);
+                }
+                json.writeEndArray();
+            }
+            case Map<?, ?> map -> {
+                json.writeStartObject();
+                for (Map.Entry<?, ?> entry : map.entrySet()) {
+                    writeField(json, String.valueOf(entry.getKey()), entry.getValue());
+                }
+                json.writeEndObject();
+            }
+            default -> json.writeString(value.toString());
+        }
+    }
+}

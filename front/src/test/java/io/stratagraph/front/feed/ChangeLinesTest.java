@@ -1,0 +1,94 @@
+package io.stratagraph.front.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.Version;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.protocol.feed.FeedCursor;
+import io.stratagraph.protocol.feed.FeedMerger;
+import io.stratagraph.protocol.feed.FeedRecord;
+import io.stratagraph.protocol.transaction.CommitOrigin;
+import io.stratagraph.protocol.transaction.PrepareRecord;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.util.Arrays;
+import java.util.Date;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class ChangeLinesTest {
+    private static final ElementId VERTEX = ElementId.of("c-1");
+
+    @Test
+    void formatsOneLinePerTransaction() throws IOException {
+        assertThat(formatWrite(PropertyValue.of("flagged")))
+                .isEqualTo(
+                        "{\"cursor\":\"00000000000000070000000000000005800000000000000a\",\"transaction\":\"000000000000000a\","
+                                + "\"commit_time\":\"1970-01-01T00:00:01.000Z\",\"user\":\"ops\",\"changes\":[{\"op\":\"update\",\"element\":\"vertex\","
+                                + "\"id\":\"c-1\",\"label\":\"card\",\"properties\":{\"key\":\"flagged\"},\"removed_properties\":[]}]}\n");
+    }
+
+    @SuppressWarnings("JavaUtilDate") // Drivers send it.
+    static Stream<Arguments> listValues() {
+        return Stream.of(
+                Arguments.of((byte) -3, "-3"),
+                Arguments.of(Long.MIN_VALUE, "-9223372036854775808"),
+                Arguments.of(0.1f, "0.1"),
+                Arguments.of(Double.NaN, "\"NaN\""),
+                Arguments.of(Float.NEGATIVE_INFINITY, "\"-Infinity\""),
+                Arguments.of(BigInteger.TEN.pow(20), "100000000000000000000"),
+                Arguments.of(new BigDecimal("1.50"), "1.50"),
+                Arguments.of("a\nü", "\"a\\n\\u00FC\""),
+                Arguments.of('x', "\"x\""),
+                Arguments.of(new UUID(0, 1), "\"00000000-0000-0000-0000-000000000001\""),
+                Arguments.of(new Date(5), "\"1970-01-01T00:00:00.005Z\""),
+                Arguments.of(OffsetDateTime.parse("2027-01-10T02:10+01:00"), "\"2027-01-10T02:10:00+01:00\""),
+                Arguments.of(Duration.ofSeconds(90), "\"PT1M30S\""),
+                Arguments.of(ByteBuffer.wrap(new byte[] {1, 2, 3}), "\"AQID\""),
+                Arguments.of(Arrays.asList(Set.of(true), null), "[[true],null]"),
+                Arguments.of(Map.of(1, Map.of()), "{\"1\":{}}"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listValues")
+    void formatsEveryTypeOfValue(Object value, String expectedJson) throws IOException {
+        assertThat(formatWrite(PropertyValue.of(value)))
+                .contains("\"properties\":{\"key\":" + expectedJson + "},\"removed");
+    }
+
+    @Test
+    void tellsSeveralValuesFromOneList() throws IOException {
+        assertThat(formatWrite(PropertyValue.of(1), new PropertyValue(2, null, Map.of("source", "app"))))
+                .contains("\"properties\":{\"key\":[1,2]},\"meta_properties\":{\"key\":[{},{\"source\":\"app\"}]}");
+    }
+
+    private static String formatWrite(PropertyValue... values) throws IOException {
+        List<Mutation> mutations = List.of(new Mutation.SetProperty(VERTEX, "key", List.of(values)));
+        Version version = new Version(5, 10);
+        FeedRecord record = new FeedRecord(
+                version,
+                1,
+                List.of(
+                        PrepareRecord.MUTATIONS_CODEC.toBytes(mutations),
+                        new CommitOrigin("ops", 1000, Map.of(VERTEX, "card")).encodeForShare(mutations)));
+        FeedCursor cursor = new FeedCursor(7, Version.getLastAt(6));
+        ChangeLines lines = new ChangeLines(ChangesQuery.parse(""));
+        lines.addPage(
+                new FeedMerger.Page(List.of(new FeedMerger.Transaction(version, List.of(record))), cursor, cursor));
+        return new String(lines.toByteArray(), StandardCharsets.US_ASCII);
+    }
+}
