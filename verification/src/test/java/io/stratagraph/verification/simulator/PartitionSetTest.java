@@ -3,6 +3,7 @@ package io.stratagraph.verification.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.micrometer.core.instrument.Gauge;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.SlotRange;
 import io.stratagraph.model.SlotTable;
@@ -112,6 +113,31 @@ class PartitionSetTest {
         setPartitions(List.of(), createTargets(State.SERVING));
 
         assertThat(recoverTransaction(SOURCE)).isEqualTo(TransactionMethods.ResolveRequest.ABORTED);
+    }
+
+    @Test
+    void collectsAnOutcomeWhoseOtherParticipantIsDeleted() {
+        addVertices(30);
+        setPartitions(List.of(), createTargets(State.SERVING));
+        waitForGroups(0, 7, 500);
+        assertThat(countOutcomes()).isPositive();
+
+        simulation.runFor(
+                SimulatedLayout.SMALL.partitionOptions().outcomeWindow().multipliedBy(2));
+
+        assertThat(countOutcomes()).isZero();
+    }
+
+    private double countOutcomes() {
+        return cluster
+                .getNode("storage1")
+                .getRuntime()
+                .getMeterRegistry()
+                .get("stratagraph.storage.outcomes")
+                .gauges()
+                .stream()
+                .mapToDouble(Gauge::value)
+                .sum();
     }
 
     @Test
