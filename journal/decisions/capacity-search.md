@@ -28,7 +28,7 @@ Flushes, compactions and collections follow the number of operations too, so a t
 
 The staircase settles where half of the trials are within the limits. The result is the mean of those that were, which is about half a step, or 2%,
 lower. Each of them was measured; nothing is interpolated. The trials that missed are not hidden: the report has the percentiles of all measured
-trials together, whose p99 of traversals was 20.5 to 22.8 ms for 0.3.0. So a run of five minutes at the result can miss the limit narrowly, and a rare long stall
+trials together, whose p99 of traversals was 20.5 to 22.8 ms for 0.3.0, and up to 33 ms in the windowed mix. So a run of five minutes at the result can miss the limit, and a rare long stall
 counts only as one missed trial. The figure compares builds; a claim that a rate is within the limits needs the long run.
 
 ## Details
@@ -36,7 +36,7 @@ counts only as one missed trial. The figure compares builds; a claim that a rate
 - The measured build starts its own nodes, through its launcher, so that its defaults apply. The load, the traffic and the checks are always this build's.
 - The servers' counters are read for the last time up to 100 ms before the traffic ends. Otherwise the time that the reading takes would count as idle time of a trial of one second.
 - A miss with over 2% of stolen time does not lower the rate, and no such trial enters a figure. Its writes still count.
-- In the first runs, the cost at 39,200/s fell from about 3,900 to 4,450 operations per core between 28 and 38 s of traffic. A search has finished that
+- In the first runs, the operations per core at 39,200/s rose from about 3,900 after 28 s of traffic to 4,450 after 38 s. A search has finished that
   before it measures, but `--rates` had not, so its warm-up became 45 s.
 
 The runs are in [capacity-0.3.0.md](../measurements/capacity-0.3.0.md).
