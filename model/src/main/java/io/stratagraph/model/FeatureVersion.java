@@ -48,6 +48,11 @@ public enum FeatureVersion {
         return includes(ONLINE_GROWTH);
     }
 
+    /** Returns whether front servers may follow the change streams of partitions. */
+    public boolean hasChangeStream() {
+        return includes(ONLINE_GROWTH);
+    }
+
     /** Returns whether the schema may turn on the change feed. */
     public boolean hasChangeFeed() {
         return includes(ONLINE_GROWTH);

@@ -13,6 +13,7 @@ import io.stratagraph.protocol.cluster.NodeStatus;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
 import io.stratagraph.protocol.cluster.PeerMonitor;
 import io.stratagraph.protocol.index.IndexMethods;
+import io.stratagraph.protocol.stream.StreamMethods;
 import io.stratagraph.protocol.transaction.TransactionKey;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.raft.RaftGroup;
@@ -202,6 +203,8 @@ public final class StorageNode implements AutoCloseable {
 
     /** Serves the requests that concern all loops. */
     private void registerHandlers(Rpc rpc) {
+        StreamServer streams = new StreamServer(assignment, loops);
+        rpc.register(StreamMethods.SYNC, (_, request) -> streams.sync(request));
         rpc.register(ElectionConsentProtocol.GET_INVENTORY, (_, _) -> collectInventory());
         rpc.register(
                 MetadataProtocol.GET_FEATURE_VERSION,

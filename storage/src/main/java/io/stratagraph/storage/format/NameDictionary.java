@@ -53,6 +53,11 @@ public final class NameDictionary {
         return encodings.containsKey(name) || names.size() == MAX_TOKEN_COUNT || name.length() > MAX_NAME_LENGTH;
     }
 
+    /** Returns the names whose token is one byte, in the order of the keys that start with them. Valid until the next write. */
+    public List<String> listOrderedNames() {
+        return names.subList(0, Math.min(names.size(), Byte.MAX_VALUE));
+    }
+
     public byte[][] encodeAll(List<String> nameList) {
         byte[][] result = new byte[nameList.size()][];
         for (int index = 0; index < result.length; index++) {

@@ -179,6 +179,11 @@ public final class GraphStore implements AutoCloseable {
         return TextKeyCache.exceedsCost(vertices.listTexts(mutations, false), maxCost);
     }
 
+    /** See {@link NameDictionary#listOrderedNames}. */
+    public List<String> listOrderedNames() {
+        return names.listOrderedNames();
+    }
+
     public TextKeyCache getTextKeys() {
         return vertices.getTextKeys();
     }

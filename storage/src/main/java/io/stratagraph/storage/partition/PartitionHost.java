@@ -7,6 +7,7 @@ import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.Forwarding;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
+import io.stratagraph.protocol.stream.StreamMethods;
 import io.stratagraph.protocol.transaction.TransactionKey;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.raft.KeyValueSnapshots;
@@ -164,6 +165,15 @@ public final class PartitionHost implements AutoCloseable {
         PartitionReplica replica = replicas.get(partition);
         PartitionState state = replica == null ? null : replica.getState();
         return state == null ? null : state.findStatus(key);
+    }
+
+    /** Serves one cursor of {@code request}. */
+    public StreamMethods.Result syncStream(StreamMethods.SyncRequest request, StreamMethods.Cursor cursor) {
+        PartitionReplica replica = replicas.get(cursor.partition());
+        PartitionLeader leader = replica == null ? null : replica.getLeader();
+        return leader == null
+                ? new StreamMethods.NotLeader(getLeaderHint(cursor.partition()))
+                : leader.term.stream.sync(request, cursor);
     }
 
     /** Returns how many requests the replica of {@code partition} has received. */

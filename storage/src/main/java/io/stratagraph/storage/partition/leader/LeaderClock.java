@@ -64,6 +64,11 @@ final class LeaderClock {
         return UNAVAILABLE;
     }
 
+    /** Returns a timestamp at or below which neither this leader nor a later one prepares any more. */
+    long getClosedTimestamp() {
+        return Math.min(maxTimestamp, appliedLease);
+    }
+
     long getHighestTimestamp() {
         return Math.max(maxTimestamp, proposedLease);
     }

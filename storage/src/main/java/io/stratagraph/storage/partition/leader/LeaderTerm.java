@@ -47,6 +47,7 @@ public final class LeaderTerm {
     final LockTable locks;
     final LockManager lockManager;
     final WriteQuota quota;
+    public final ChangeStream stream = new ChangeStream(this);
 
     private final WaitList unblockedRequests = new WaitList();
     private final RaftGroup group;
@@ -146,11 +147,13 @@ public final class LeaderTerm {
 
     void lock(PendingTransaction transaction, List<SearchCondition> searches) {
         lockManager.lock(transaction, searches);
+        stream.onLocked(transaction.prepared);
         schedulePoll();
     }
 
     void unlock(PendingTransaction transaction) {
         lockManager.unlock(transaction);
+        stream.onUnlocked(transaction);
         quota.releaseReservation(transaction.prepared.getId());
         transaction.waiters.moveTo(unblockedRequests);
     }

@@ -146,6 +146,7 @@ public final class PartitionLeader {
             }
         }
         pulls.trimConsumedRecords();
+        term.stream.trimLog();
         feedRetention.markAndTrim();
         term.quota.replicaLimits.refreshLimits();
         recovery.requestRecoveryIfRestarted();

@@ -65,6 +65,7 @@ public final class ResolveService {
         term.batcher.appendLazily(new Command.Resolve(transactionId, commitTimestamp));
         if (commitTimestamp != ResolveRequest.ABORTED) {
             pending.markCommitted(commitTimestamp);
+            term.stream.onCommitDecided(pending);
         }
         if (!pending.waiters.isEmpty()) {
             term.batcher.expedite();

@@ -44,9 +44,7 @@ public final class LockTable {
     /** Transactions are added in the order of their {@code minCommitTimestamp}. */
     public void add(PendingTransaction transaction) {
         long timestamp = transaction.prepared.getMinCommitTimestamp();
-        long newestTimestamp = transactions.isEmpty()
-                ? 0
-                : transactions.get(transactions.lastLongKey()).prepared.getMinCommitTimestamp();
+        long newestTimestamp = getNewestTimestamp();
         if (timestamp < newestTimestamp) {
             throw new IllegalStateException("A lock with minCommitTimestamp=%d follows one with minCommitTimestamp=%d"
                     .formatted(timestamp, newestTimestamp));
@@ -99,6 +97,13 @@ public final class LockTable {
             }
         }
         return visible.reversed();
+    }
+
+    /** Returns the highest {@code minCommitTimestamp}, or 0. */
+    public long getNewestTimestamp() {
+        return transactions.isEmpty()
+                ? 0
+                : transactions.get(transactions.lastLongKey()).prepared.getMinCommitTimestamp();
     }
 
     /** Returns the lowest {@code minCommitTimestamp} of the transactions with mutations, or {@link Long#MAX_VALUE}. */

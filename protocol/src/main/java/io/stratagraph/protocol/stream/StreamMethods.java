@@ -1,0 +1,63 @@
+package io.stratagraph.protocol.stream;
+
+import io.stratagraph.model.SlotRange;
+import io.stratagraph.runtime.RpcMethod;
+import io.stratagraph.runtime.work.WorkClass;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The call with which a front server follows the change streams of all partitions that one node leads, from feature version 4. */
+public final class StreamMethods {
+    /** Counts as a read of each partition at the request's timestamp, and never waits. */
+    public static final RpcMethod<SyncRequest, SyncResponse> SYNC = RpcMethod.of(
+                    108, "stream.sync", SyncRequest.class, SyncResponse.class)
+            .withWorkClass(WorkClass.COMMIT);
+
+    /** The stream id of a reader that has none yet. */
+    public static final long NO_STREAM = 0;
+
+    private StreamMethods() {}
+
+    /** Asks for the events after {@code cursors}. {@code readerId} is random, and distinguishes the processes that follow a stream. */
+    public record SyncRequest(long readerId, long epoch, long timestamp, List<Cursor> cursors) {}
+
+    /**
+     * How far a reader has applied one stream.
+     *
+     * @param position a byte offset in the stream, between two events
+     * @param isPipelined whether earlier calls are open, so that the events which they return need not be repeated
+     * @param nameCount the size of the last {@link Events#names}
+     */
+    public record Cursor(
+            int partition, SlotRange slots, long streamId, long position, boolean isPipelined, int nameCount) {}
+
+    /** Has one result for each cursor, in their order. */
+    public record SyncResponse(List<Result> results) {}
+
+    /** What a node knows about one partition. */
+    public sealed interface Result permits Events, NotLeader {}
+
+    /** The node does not lead the partition with the requested epoch and slots. */
+    public record NotLeader(@Nullable String leaderHint) implements Result {}
+
+    /**
+     * The stream from {@code startPosition} to its current end.
+     *
+     * @param isRestart whether the cursor cannot be continued. The reader must then discard what it derived from the stream
+     * @param events encoded by {@link ChangeEvents}
+     * @param closedTimestamp every write that commits at or below it, under any leader, was locked before the end of {@code events}
+     * @param oldestLockTimestamp the lowest {@code minCommitTimestamp} of a write that holds locks, or {@link Long#MAX_VALUE}
+     * @param newestLockTimestamp at least the highest one
+     * @param names the first labels and keys in the order in which the partition stores lists; null if the reader has them
+     */
+    public record Events(
+            long streamId,
+            boolean isRestart,
+            long startPosition,
+            byte[] events,
+            long closedTimestamp,
+            long oldestLockTimestamp,
+            long newestLockTimestamp,
+            @Nullable List<String> names)
+            implements Result {}
+}
