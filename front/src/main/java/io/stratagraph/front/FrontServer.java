@@ -20,6 +20,7 @@ import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.net.NettyLoop;
 import io.stratagraph.runtime.process.NettyRuntime;
 import io.stratagraph.transaction.TransactionManager;
+import io.stratagraph.transaction.cache.FrontCache;
 import io.stratagraph.transaction.expiry.ExpiryOptions;
 import io.stratagraph.transaction.expiry.ExpirySweeper;
 import java.io.IOException;
@@ -30,11 +31,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A front server: one independent lane per runtime, behind one Gremlin port. Lanes share no state, so a request runs
+ * A front server: one independent lane per runtime, behind one Gremlin port. Lanes share no state but the cache, so a request runs
  * on the thread that read it. Construct, start and close it off the lanes' loops.
  */
 public final class FrontServer implements AutoCloseable {
@@ -56,6 +58,7 @@ public final class FrontServer implements AutoCloseable {
             IndexUpgrader upgrader,
             ExpirySweeper sweeper) {}
 
+    private final @Nullable FrontCache cache;
     private final List<Lane> lanes;
     private final GremlinServer server;
     private final StorageMonitor storageMonitor;
@@ -72,6 +75,14 @@ public final class FrontServer implements AutoCloseable {
 
     /** Throws if {@code options} would expose the server, or name a file that cannot be read. */
     public FrontServer(List<NettyRuntime> runtimes, NodeConfig config, ServerOptions options) throws IOException {
+        this(runtimes, config, options, null);
+    }
+
+    /** Like the other overload, with a {@code cache} for all lanes, which the server closes. */
+    public FrontServer(
+            List<NettyRuntime> runtimes, NodeConfig config, ServerOptions options, @Nullable FrontCache cache)
+            throws IOException {
+        this.cache = cache;
         this.lanes = runtimes.stream()
                 .map(runtime -> runtime.callAndWait(
                         () -> createLane(runtime, runtime.equals(runtimes.getFirst()), config, options)))
@@ -107,6 +118,9 @@ public final class FrontServer implements AutoCloseable {
         }
         TransactionManager transactions = new TransactionManager(
                 runtime, view, options.forwardsIntents(), options.readPolicy(), options.searchRefreshPolicy());
+        if (cache != null) {
+            transactions.setCache(cache.createReader(runtime.getLoop(), view));
+        }
         Map<String, AdminOperation> operations = AdminOperations.create(runtime, view, transactions).stream()
                 .collect(Collectors.toMap(AdminOperation::name, operation -> operation));
         RequestDispatcher dispatcher =
@@ -258,5 +272,8 @@ public final class FrontServer implements AutoCloseable {
                 .join();
         server.close();
         lanes.forEach(lane -> lane.runtime().getLoop().execute(lane.view()::close));
+        if (cache != null) {
+            cache.close();
+        }
     }
 }

@@ -4,11 +4,16 @@ import io.stratagraph.front.server.ServerOptions;
 import io.stratagraph.front.server.access.AccessOptions;
 import io.stratagraph.protocol.cluster.ReadPolicy;
 import io.stratagraph.transaction.SearchRefreshPolicy;
+import io.stratagraph.transaction.cache.CacheOptions;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of {@code node run} that only a front server uses. */
 final class FrontOptions {
+    /** The memory pools take 40% of the heap, and the collector needs the rest. */
+    private static final int MAX_CACHE_PERCENT = 35;
+
     @Option(
             names = "--query-timeout-ms",
             paramLabel = "MILLIS",
@@ -54,6 +59,28 @@ final class FrontOptions {
             description =
                     "Read from each partition's `leader` (the default), or from its replica in this node's `zone`.")
     private ReadPolicy readPolicy = ReadPolicy.LEADER;
+
+    /**
+     * A traversal whose rows and lists are cached takes two round trips at any depth, and storage reads none of its keys. Off because
+     * the protocol is new, and no independent fault test has attacked it yet. Turn it on if the vertices that are read often fit. See
+     * journal/decisions/front-cache.md.
+     */
+    @Option(
+            names = "--front-cache-percent",
+            paramLabel = "PERCENT",
+            description = "The share of a front server's heap for cached vertices and edges, up to " + MAX_CACHE_PERCENT
+                    + " (default: 0, no cache).")
+    private int cachePercent;
+
+    /** Returns null if the cache is off. */
+    @Nullable
+    CacheOptions toCacheOptions(long heapBytes) {
+        if (cachePercent < 0 || cachePercent > MAX_CACHE_PERCENT) {
+            throw new IllegalArgumentException(
+                    "--front-cache-percent=%d must be from 0 to %d".formatted(cachePercent, MAX_CACHE_PERCENT));
+        }
+        return cachePercent == 0 ? null : CacheOptions.ofCapacity(heapBytes / 100 * cachePercent);
+    }
 
     ServerOptions toServerOptions(String host, int port, AccessOptions access) {
         return new ServerOptions(

@@ -15,6 +15,8 @@ import io.stratagraph.runtime.process.RuntimeOptions;
 import io.stratagraph.server.warmup.WarmUp;
 import io.stratagraph.storage.StorageNode;
 import io.stratagraph.storage.partition.state.PartitionOptions;
+import io.stratagraph.transaction.cache.CacheOptions;
+import io.stratagraph.transaction.cache.FrontCache;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -54,10 +56,19 @@ final class NodeProcess {
         ProcessMetrics.register(process.getMeterRegistry(), config.node());
     }
 
-    void startFront(@Nullable Path dataDirectory, int laneCount, ServerOptions options) throws IOException {
-        List<NettyRuntime> lanes =
-                process.createStatelessRuntime("lane", dataDirectory, laneCount).getLoopRuntimes();
-        FrontServer server = new FrontServer(lanes, config, options);
+    /** With {@code cacheOptions}, one more loop runs the front cache. */
+    void startFront(
+            @Nullable Path dataDirectory, int laneCount, ServerOptions options, @Nullable CacheOptions cacheOptions)
+            throws IOException {
+        List<NettyRuntime> loops = process.createStatelessRuntime(
+                        "lane", dataDirectory, laneCount + (cacheOptions == null ? 0 : 1))
+                .getLoopRuntimes();
+        List<NettyRuntime> lanes = List.copyOf(loops.subList(0, laneCount));
+        FrontCache cache = cacheOptions == null
+                ? null
+                : FrontCache.open(loops.getLast(), config, options.readPolicy(), cacheOptions)
+                        .join();
+        FrontServer server = new FrontServer(lanes, config, options, cache);
         process.startAdminServer(getAdminAddress(), server::fetchHealthProblem);
         CompletableFuture<Void> warmedUp = startWarmUp(null);
         server.start(CompletableFuture.anyOf(warmedUp, process.getFailure()));

@@ -218,7 +218,8 @@ public final class NodeRunCommand implements Callable<Integer> {
                     process.startFront(
                             dataDirectory,
                             laneCount,
-                            front.toServerOptions(listenHost, port, security.getClientAccess()));
+                            front.toServerOptions(listenHost, port, security.getClientAccess()),
+                            front.toCacheOptions(heapBytes));
                 case STORAGE ->
                     process.startStorage(
                             requireDataDirectory(),

@@ -22,6 +22,7 @@ import io.stratagraph.runtime.work.MemoryPool;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.transaction.GraphTransaction.Mode;
+import io.stratagraph.transaction.read.CachedReads;
 import io.stratagraph.transaction.read.ReadBatcher;
 import io.stratagraph.transaction.read.ReadCounters;
 import io.stratagraph.transaction.read.ReadLoad;
@@ -110,6 +111,11 @@ public final class TransactionManager {
 
     public EventLoop getLoop() {
         return loop;
+    }
+
+    /** See {@link ReadBatcher#setCache}. */
+    public void setCache(CachedReads cache) {
+        batcher.setCache(cache);
     }
 
     public ReadLoad getReadLoad() {

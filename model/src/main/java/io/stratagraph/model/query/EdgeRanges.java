@@ -41,6 +41,31 @@ public final class EdgeRanges {
         return range.list().covers(half, edge.key());
     }
 
+    /** Returns true only if {@code filter} rejects {@code value} and every value that sorts below it. */
+    public static boolean rejectsAllThrough(PropertyFilter filter, Object value) {
+        for (ValuePredicate predicate : filter.predicates()) {
+            Operator operator = predicate.operator();
+            if ((operator == Operator.EQ || operator == Operator.GT || operator == Operator.GTE)
+                    && isBelowEveryRounding(value, predicate.operand())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** A comparison with a smaller number of another type may round {@code operand} down. */
+    private static boolean isBelowEveryRounding(Object value, Object operand) {
+        if (GremlinValues.isIntegral(value) && GremlinValues.isIntegral(operand)) {
+            Number bound = (Number) operand;
+            long rounded = operand instanceof Long ? (long) bound.doubleValue() : (long) bound.floatValue();
+            return ((Number) value).longValue() < Math.min(bound.longValue(), rounded);
+        }
+        boolean isExact = operand instanceof Double
+                ? value instanceof Double
+                : operand instanceof String || operand instanceof Date || operand instanceof OffsetDateTime;
+        return isExact && GremlinValues.testComparison(Compare.lt, value, operand);
+    }
+
     public static boolean isWithinBound(Object value, Bound bound) {
         int comparison = GremlinValues.compareForOrder(value, bound.value());
         // A bound comes from a sort or from a filter, and only the filter rounds numbers.

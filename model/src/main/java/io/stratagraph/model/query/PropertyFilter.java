@@ -1,5 +1,6 @@
 package io.stratagraph.model.query;
 
+import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
@@ -45,6 +46,16 @@ public record PropertyFilter(String key, List<ValuePredicate> predicates) {
             }
         }
         return true;
+    }
+
+    /** Tests the encoded list of a vertex's values of {@code key}, and decodes no more of it than needed. */
+    public boolean testEncodedValues(ByteReader values) {
+        for (int remaining = values.readVarInt(); remaining > 0; remaining--) {
+            if (testValue(PropertyValue.readValue(values))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public boolean test(VertexRecord vertex) {

@@ -33,7 +33,7 @@ public final class CacheTable {
      */
     public record Insertion(boolean isEvicting, IntPredicate isReplaceable) {
         public static final Insertion IF_FREE = new Insertion(false, _ -> false);
-        static final Insertion EVICTING = new Insertion(true, _ -> false);
+        public static final Insertion EVICTING = new Insertion(true, _ -> false);
     }
 
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);

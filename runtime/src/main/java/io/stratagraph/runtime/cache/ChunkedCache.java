@@ -63,13 +63,13 @@ public final class ChunkedCache {
     }
 
     /** Returns the table for batched look-ups, in which a marked entry is not the key's value, and for its fill level. */
-    CacheTable getTable() {
+    public CacheTable getTable() {
         return table;
     }
 
     /** Returns the value of {@code key}, or null. With {@code isUse}, the look-up delays the key's eviction. */
     @Nullable
-    Slice get(int namespace, Slice key, boolean isUse) {
+    public Slice get(int namespace, Slice key, boolean isUse) {
         long address = table.find(namespace, toTableKey(namespace, key));
         if (address == CacheTable.ABSENT) {
             return null;
@@ -88,12 +88,12 @@ public final class ChunkedCache {
     }
 
     /** May return true for a key that has lost a chunk, until a {@link #get} notices that. */
-    boolean contains(int namespace, Slice key) {
+    public boolean contains(int namespace, Slice key) {
         return table.find(namespace, toTableKey(namespace, key)) != CacheTable.ABSENT;
     }
 
     /** Sets the value of {@code key}. Otherwise removes the key and returns false. {@code value} is not part of this cache. */
-    boolean put(int namespace, Slice key, Slice value, Insertion insertion) {
+    public boolean put(int namespace, Slice key, Slice value, Insertion insertion) {
         Slice tableKey = toTableKey(namespace, key);
         long address = table.find(namespace, tableKey);
         Chunks oldChunks = findChunks(address);
@@ -132,7 +132,7 @@ public final class ChunkedCache {
         return true;
     }
 
-    void remove(int namespace, Slice key) {
+    public void remove(int namespace, Slice key) {
         long address = table.find(namespace, toTableKey(namespace, key));
         if (address != CacheTable.ABSENT) {
             Chunks chunks = findChunks(address);

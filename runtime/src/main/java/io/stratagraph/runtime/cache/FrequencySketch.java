@@ -6,7 +6,7 @@ import it.unimi.dsi.fastutil.HashCommon;
  * Estimates how often each hash was recorded recently, up to {@link #MAX_COUNT}: a count-min sketch of 2-bit counters with
  * conservative updates. The counters of a hash share one word. Calls take turns to halve a word, so none ages the whole table.
  */
-final class FrequencySketch {
+public final class FrequencySketch {
     static final int MAX_COUNT = 3;
 
     private static final int HASH_COUNT = 4;
@@ -18,12 +18,12 @@ final class FrequencySketch {
     private final long[] words;
     private long callCount;
 
-    FrequencySketch(long capacityBytes) {
+    public FrequencySketch(long capacityBytes) {
         words = new long[Math.clamp(capacityBytes / Long.BYTES, 1, 1 << 30)];
     }
 
     /** Records {@code hash} and returns its count. */
-    int incrementCount(long hash) {
+    public int incrementCount(long hash) {
         if (++callCount % CALLS_PER_AGED_WORD == 0) {
             int agedIndex = (int) (callCount / CALLS_PER_AGED_WORD % words.length);
             words[agedIndex] = (words[agedIndex] >>> 1) & LOW_COUNTER_BITS;

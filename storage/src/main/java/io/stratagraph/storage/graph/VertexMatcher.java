@@ -1,7 +1,5 @@
 package io.stratagraph.storage.graph;
 
-import io.stratagraph.model.codec.ByteReader;
-import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.runtime.cache.Slice;
@@ -32,19 +30,10 @@ final class VertexMatcher {
         for (int index = 0; index < filterKeys.length; index++) {
             VertexRow fields = VertexRow.open(row);
             if (!fields.findField(filterKeys[index])
-                    || !hasMatchingValue(fields.newValuesReader(), filters.get(index))) {
+                    || !filters.get(index).testEncodedValues(fields.newValuesReader())) {
                 return false;
             }
         }
         return true;
-    }
-
-    private static boolean hasMatchingValue(ByteReader values, PropertyFilter filter) {
-        for (int remaining = values.readVarInt(); remaining > 0; remaining--) {
-            if (filter.testValue(PropertyValue.readValue(values))) {
-                return true;
-            }
-        }
-        return false;
     }
 }

@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the reads of one lane, through a {@link ReadQueue} per partition and class. One timer enforces the deadlines and
@@ -43,6 +44,7 @@ public final class ReadBatcher implements ReadLoad {
     /** The key is {@code 2 * p} for the short reads of partition {@code p}, and one more for its background reads. */
     private final Int2ObjectMap<ReadQueue> queues = new Int2ObjectLinkedOpenHashMap<>();
 
+    private @Nullable CachedReads cache;
     private boolean isTickScheduled;
     private long queueDelayNanos;
     private int waitingReadCount;
@@ -55,6 +57,16 @@ public final class ReadBatcher implements ReadLoad {
         this.resendCounter = Counter.builder("stratagraph.front.reads.resent")
                 .description("Reads sent again because their replica redirected them or became unreachable")
                 .register(runtime.getMeterRegistry());
+    }
+
+    /** Makes the snapshots of this batcher ask {@code newCache} for rows and lists first. */
+    public void setCache(CachedReads newCache) {
+        cache = newCache;
+    }
+
+    @Nullable
+    CachedReads findCache() {
+        return cache;
     }
 
     /** Reads one page of a scan. */

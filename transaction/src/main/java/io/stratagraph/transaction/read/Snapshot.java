@@ -138,7 +138,7 @@ public final class Snapshot {
         BiFunction<ByteReader, ElementId, @Nullable VertexRecord> valueDecoder = filters == null
                 ? VertexResults::readRecord
                 : (reader, id) -> filters.filterRecord(VertexResults.readRecord(reader, id));
-        return readBatch(
+        return readIds(
                 ids,
                 new ReadOperation.Vertices(filters == null ? query : filters.storageQuery(), List.of()),
                 valueDecoder,
@@ -150,7 +150,7 @@ public final class Snapshot {
             return readVertices(ids, query)
                     .thenApply(records -> records.stream().map(Objects::nonNull).toList());
         }
-        return readBatch(ids, new ReadOperation.Vertices(query, List.of()), (reader, _) -> reader.readBoolean(), null);
+        return readIds(ids, new ReadOperation.Vertices(query, List.of()), (reader, _) -> reader.readBoolean(), null);
     }
 
     public CompletableFuture<List<byte[]>> readClaims(List<ClaimKey> keys) {
@@ -227,7 +227,7 @@ public final class Snapshot {
             byte @Nullable [] cursor,
             Function<AdjacencyPage, List<T>> itemsOf) {
         context.recordWork(cursor == null ? 0 : CONTINUATION_WORK_UNITS);
-        return readBatch(
+        return readIds(
                 ids,
                 new ReadOperation.Adjacency(query, List.of(), cursor),
                 (reader, id) -> {
@@ -243,6 +243,24 @@ public final class Snapshot {
     private <T> CompletableFuture<Page<T>> readPage(
             ElementId id, AdjacencyQuery query, byte @Nullable [] cursor, Function<AdjacencyPage, List<T>> itemsOf) {
         return readPages(List.of(id), query, cursor, itemsOf).thenApply(List::getFirst);
+    }
+
+    private <V extends @Nullable Object> CompletableFuture<List<V>> readIds(
+            List<ElementId> ids,
+            ReadOperation operation,
+            BiFunction<ByteReader, ElementId, V> valueDecoder,
+            @Nullable Function<ElementId, V> postponedValueFactory) {
+        CachedReads cache = batcher.findCache();
+        return cache == null || ids.isEmpty()
+                ? readBatch(ids, operation, valueDecoder, postponedValueFactory)
+                : cache.read(new CachedReads.Read<>(
+                        ids,
+                        operation,
+                        timestamp,
+                        slots,
+                        context,
+                        valueDecoder,
+                        missedIds -> readBatch(missedIds, operation, valueDecoder, postponedValueFactory)));
     }
 
     private <K, V extends @Nullable Object> CompletableFuture<List<V>> readBatch(

@@ -1,0 +1,28 @@
+package io.stratagraph.transaction.cache;
+
+import java.time.Duration;
+
+/**
+ * The limits of a {@link FrontCache}.
+ *
+ * @param capacityBytes the memory for entries, which the partitions share in proportion to their slots
+ * @param shortListLength how many edges of a list are cached at first
+ * @param longListLength how many are cached for a query that needs more
+ * @param maxChangeCount an entry with more changes that it cannot merge is removed
+ * @param retention how long an entry still serves the snapshots from before a change
+ */
+public record CacheOptions(
+        long capacityBytes, int shortListLength, int longListLength, int maxChangeCount, Duration retention) {
+    public CacheOptions {
+        if (capacityBytes < 1 || shortListLength < 1 || longListLength <= 2 * shortListLength || maxChangeCount < 1) {
+            throw new IllegalArgumentException(
+                    "Expected positive capacityBytes=%d, shortListLength=%d and maxChangeCount=%d, and longListLength=%d above twice the short one"
+                            .formatted(capacityBytes, shortListLength, maxChangeCount, longListLength));
+        }
+    }
+
+    /** The list lengths are those that a storage node keeps in memory. */
+    public static CacheOptions ofCapacity(long capacityBytes) {
+        return new CacheOptions(capacityBytes, 32, 256, 64, Duration.ofMillis(100));
+    }
+}

@@ -1,0 +1,99 @@
+package io.stratagraph.transaction.cache;
+
+import io.micrometer.core.instrument.Gauge;
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.NodeConfig;
+import io.stratagraph.protocol.cluster.ReadPolicy;
+import io.stratagraph.runtime.Cancellable;
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.transaction.read.CachedReads;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The cache of one front server. An entry serves the snapshot at {@code r} if its base is not above {@code r}, its partition has
+ * <b>closed</b> {@code r}, and none of its pending changes can affect the result. It then returns what storage would.
+ */
+public final class FrontCache implements AutoCloseable {
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    final EventLoop loop;
+    final CacheOptions options;
+    final CacheMetrics metrics;
+    final StreamClient streams;
+    final CacheFiller filler;
+    private final ClusterView view;
+    private final List<LaneReader> readers = new CopyOnWriteArrayList<>();
+    private final Cancellable timer;
+    private long lastTickTimestamp;
+    private boolean isFetchingTimestamp;
+
+    private FrontCache(NodeRuntime runtime, NodeConfig config, ReadPolicy readPolicy, CacheOptions options) {
+        this.loop = runtime.getLoop();
+        this.view = new ClusterView(runtime, config);
+        this.options = options;
+        this.metrics = new CacheMetrics(runtime.getMeterRegistry());
+        this.streams =
+                new StreamClient(runtime, view, options, metrics, () -> readers.forEach(LaneReader::signalProgress));
+        this.filler = new CacheFiller(runtime, view, readPolicy, streams, options, metrics);
+        this.timer = loop.scheduleRepeating(TICK_NANOS, this::tick);
+        Gauge.builder("stratagraph.front.cache.bytes", streams, StreamClient::getUsedBytes)
+                .description("Memory that the entries of the front cache use")
+                .register(runtime.getMeterRegistry());
+    }
+
+    /** Creates an empty cache on the loop of {@code runtime}, which should run nothing else. Thread-safe. */
+    public static CompletableFuture<FrontCache> open(
+            NodeRuntime runtime, NodeConfig config, ReadPolicy readPolicy, CacheOptions options) {
+        return Futures.callOnLoop(
+                runtime.getLoop(),
+                () -> CompletableFuture.completedFuture(new FrontCache(runtime, config, readPolicy, options)));
+    }
+
+    /** Returns the reader for the lane that has {@code laneView}, whose maps the cache then follows. Call it on {@code laneLoop}. */
+    public CachedReads createReader(EventLoop laneLoop, ClusterView laneView) {
+        laneView.addListener(this::followMap);
+        if (laneView.isReady()) {
+            followMap(laneView.getMap());
+        }
+        LaneReader reader = new LaneReader(this, laneLoop, laneView);
+        readers.add(reader);
+        return reader;
+    }
+
+    /** Stops following the streams. Thread-safe. */
+    @Override
+    public void close() {
+        loop.execute(() -> {
+            timer.cancel();
+            view.close();
+        });
+    }
+
+    private void followMap(ClusterMap map) {
+        loop.execute(() -> view.followMap(map));
+    }
+
+    /** Fills and merges wait for the streams to advance, which they do by themselves only while lanes read. */
+    private void tick() {
+        boolean hasUnmergedChanges = streams.tick();
+        boolean hasWaitingFills = filler.tick();
+        if ((hasUnmergedChanges || hasWaitingFills)
+                && streams.getTimestamp() == lastTickTimestamp
+                && !isFetchingTimestamp) {
+            isFetchingTimestamp = true;
+            view.getSnapshotTimestamp().whenComplete((timestamp, error) -> {
+                isFetchingTimestamp = false;
+                if (error == null) {
+                    streams.requestSync(view.getEpoch(timestamp), timestamp);
+                }
+            });
+        }
+        lastTickTimestamp = streams.getTimestamp();
+    }
+}
