@@ -20,6 +20,7 @@ import io.stratagraph.verification.simulator.history.RecordedTransaction;
 import io.stratagraph.verification.simulator.history.Request;
 import io.stratagraph.verification.simulator.history.Violation;
 import io.stratagraph.verification.simulator.workload.Accounts;
+import io.stratagraph.verification.simulator.workload.CacheChecker;
 import io.stratagraph.verification.simulator.workload.Clients;
 import io.stratagraph.verification.simulator.workload.Operation;
 import io.stratagraph.verification.simulator.workload.SchemaOperator;
@@ -44,6 +45,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Requests are sent one at a time, and none may be refused as retryable.
  *   <li>The history, which ends with a read of the whole graph, must be strictly serializable.
  *   <li>If the seed has a change feed, folding it must give the graph of that history after every transaction.
+ *   <li>If the front servers have caches, each read through one must equal that from storage.
  * </ol>
  */
 public final class SeedRun {
@@ -76,6 +78,7 @@ public final class SeedRun {
     private final SchemaOperator schemaOperator;
     private final IndexChecker indexChecker;
     private final FeedScenario feed;
+    private final CacheChecker cacheChecker;
 
     private final boolean losesMajority;
     private final boolean isUpgraded;
@@ -99,7 +102,9 @@ public final class SeedRun {
                         simulation, layout, SlotTables.drawTable(layout.shape().partitionCount(), random));
         history = new History(simulation::getNanos);
         clients = new Clients(cluster, history);
-        workload = new WorkloadMix(new Accounts(random, random.nextInt(3, 16)));
+        Accounts accounts = new Accounts(random, random.nextInt(3, 16));
+        workload = new WorkloadMix(accounts);
+        cacheChecker = new CacheChecker(cluster, accounts);
         schemaOperator = new SchemaOperator(cluster);
         indexChecker = new IndexChecker(cluster);
         feed = new FeedScenario(cluster, schemaOperator, losesMajority);
@@ -131,6 +136,7 @@ public final class SeedRun {
         waitForSchema();
         inspectReplicas();
         executeOperation(workload.createAccounts());
+        cacheChecker.start();
         if (losesMajority) {
             log.accept("phase: lost majority");
             baseline = new MajorityLossPhase(cluster, clients, commits, schemaOperator, this::sendRandomRequest, log)
@@ -166,6 +172,7 @@ public final class SeedRun {
             new PermanentOutage(cluster, this::sendRandomRequest, log).run(this::waitUntilServing);
         }
 
+        cacheChecker.stop();
         log.accept("phase: progress");
         for (int count = 0;
                 count < MIN_PROGRESS_REQUEST_COUNT || history.getSuccessCount() < MIN_SUCCESS_COUNT;
@@ -243,6 +250,7 @@ public final class SeedRun {
         Clients.Style[] styles = Clients.Style.values();
         Clients.Style style = random.nextInt(4) == 0 ? styles[random.nextInt(styles.length)] : Clients.Style.ORDINARY;
         clients.sendToAnyFront(workload.drawOperation(), style);
+        cacheChecker.scheduleProbe(BURST_NANOS);
     }
 
     private void waitForSchema() {

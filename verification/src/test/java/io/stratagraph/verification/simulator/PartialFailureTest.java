@@ -54,7 +54,8 @@ class PartialFailureTest {
             LoopConditions.DEFAULT,
             false,
             3,
-            ReadPolicy.LEADER);
+            ReadPolicy.LEADER,
+            null);
 
     private final Simulation simulation = new Simulation(1);
     private final SimulatedCluster cluster = new SimulatedCluster(simulation, LAYOUT);

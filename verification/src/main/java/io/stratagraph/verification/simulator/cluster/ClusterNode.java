@@ -8,12 +8,15 @@ import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.cluster.NodeStatus;
 import io.stratagraph.protocol.cluster.PeerMonitor;
+import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.storage.StorageNode;
 import io.stratagraph.transaction.SearchRefreshPolicy;
 import io.stratagraph.transaction.TransactionManager;
+import io.stratagraph.transaction.cache.CacheOptions;
+import io.stratagraph.transaction.cache.FrontCache;
 import io.stratagraph.transaction.expiry.ExpiryOptions;
 import io.stratagraph.transaction.expiry.ExpirySweeper;
 import java.time.Duration;
@@ -37,6 +40,7 @@ public final class ClusterNode {
     private final RandomGenerator random;
     private BooleanSupplier readiness = () -> false;
     private @Nullable FrontProcess front;
+    private @Nullable FrontCache cache;
     private @Nullable StorageNode storage;
     private @Nullable NodeRuntime lastRuntime;
     private boolean isRetired;
@@ -85,9 +89,11 @@ public final class ClusterNode {
         }
         readiness = () -> false;
         front = null;
+        cache = null;
         storage = null;
         machine.setLoopConditions(layout.loopConditions());
-        NodeRuntime runtime = machine.start(loopCount.getAsInt());
+        boolean hasCache = getRole() == NodeRole.FRONT && layout.frontCache() != null;
+        NodeRuntime runtime = machine.start(loopCount.getAsInt() + (hasCache ? 1 : 0));
         lastRuntime = runtime;
         runtime.getLoop()
                 .execute(() -> readiness = switch (config.node().role()) {
@@ -113,6 +119,11 @@ public final class ClusterNode {
     /** Returns the running process of a front server, or null. */
     public @Nullable FrontProcess findFront() {
         return machine.isRunning() ? front : null;
+    }
+
+    /** Returns the cache of a running front server, or null. */
+    public @Nullable FrontCache findCache() {
+        return machine.isRunning() ? cache : null;
     }
 
     /** Returns the running process of a storage node, or null. */
@@ -175,6 +186,7 @@ public final class ClusterNode {
                 view,
                 new TransactionManager(
                         runtime, view, layout.forwardsIntents(), layout.readPolicy(), drawRefreshPolicy()));
+        openCache(front);
         PeerMonitor peerMonitor = new PeerMonitor(runtime, view);
         view.start(() -> new NodeStatus(view.isReady(), List.of(), 0, List.of(), 0, 0, peerMonitor.getFailingLinks()));
         new ExpirySweeper(
@@ -184,6 +196,20 @@ public final class ClusterNode {
                         new ExpiryOptions(EXPIRY_POLL_INTERVAL, random.nextInt(1, 9), random.nextInt(3)))
                 .start();
         return view::isReady;
+    }
+
+    private void openCache(FrontProcess process) {
+        CacheOptions options = layout.frontCache();
+        EventLoop loop = process.runtime().getLoop();
+        if (options != null) {
+            FrontCache.open(process.runtime().getLoopRuntimes().getLast(), config, layout.readPolicy(), options)
+                    .thenAcceptAsync(
+                            opened -> {
+                                cache = opened;
+                                process.transactions().setCache(opened.createReader(loop, process.view()));
+                            },
+                            loop);
+        }
     }
 
     /** Each process draws its own, so that both protocols for searching writes run at once. */

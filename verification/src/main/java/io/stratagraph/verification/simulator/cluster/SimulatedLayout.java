@@ -6,8 +6,10 @@ import io.stratagraph.raft.RaftOptions;
 import io.stratagraph.simulation.LoopConditions;
 import io.stratagraph.storage.StorageNode;
 import io.stratagraph.storage.partition.state.PartitionOptions;
+import io.stratagraph.transaction.cache.CacheOptions;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The size and the limits of a simulated cluster. */
 public record SimulatedLayout(
@@ -20,7 +22,8 @@ public record SimulatedLayout(
         LoopConditions loopConditions,
         boolean forwardsIntents,
         int zoneCount,
-        ReadPolicy readPolicy) {
+        ReadPolicy readPolicy,
+        @Nullable CacheOptions frontCache) {
     /** Three storage nodes with two partitions, one index shard with two replicas, and the production limits. */
     public static final SimulatedLayout SMALL = new SimulatedLayout(
             2,
@@ -32,7 +35,8 @@ public record SimulatedLayout(
             LoopConditions.DEFAULT,
             false,
             0,
-            ReadPolicy.LEADER);
+            ReadPolicy.LEADER,
+            null);
 
     /** Draws 3 or 5 replicas, and often limits so low that a short run truncates, collects, evicts and rebuilds. */
     public static SimulatedLayout draw(RandomGenerator random) {
@@ -60,7 +64,35 @@ public record SimulatedLayout(
                 random.nextBoolean() ? LoopConditions.DEFAULT : drawLoopConditions(random),
                 random.nextBoolean(),
                 random.nextInt(4) == 0 ? 0 : replicaCount,
-                random.nextInt(3) == 0 ? ReadPolicy.LEADER : ReadPolicy.ZONE);
+                random.nextInt(3) == 0 ? ReadPolicy.LEADER : ReadPolicy.ZONE,
+                random.nextInt(3) == 0 ? drawCacheOptions(random) : null);
+    }
+
+    /** Returns this layout with a cache in each front server. */
+    public SimulatedLayout withFrontCache(CacheOptions options) {
+        return new SimulatedLayout(
+                frontCount,
+                shape,
+                raftOptions,
+                partitionOptions,
+                rebuildDelay,
+                cacheBytes,
+                loopConditions,
+                forwardsIntents,
+                zoneCount,
+                readPolicy,
+                options);
+    }
+
+    /** Draws limits at which short lists are truncated, and entries are merged early or removed. */
+    private static CacheOptions drawCacheOptions(RandomGenerator random) {
+        int shortListLength = random.nextInt(1, 4);
+        return new CacheOptions(
+                1 << 20,
+                shortListLength,
+                2 * shortListLength + random.nextInt(2, 6),
+                random.nextBoolean() ? 64 : random.nextInt(1, 6),
+                Duration.ofMillis(random.nextBoolean() ? 0 : random.nextInt(300)));
     }
 
     /** Returns the zone of the node with {@code number} among those of its role, which is empty if there are no zones. */

@@ -23,6 +23,11 @@ public final class CostOptions {
     private boolean recordsCosts;
 
     @Option(
+            names = "--front-cache",
+            description = "With --costs, only print the counts, with a cache in each front server.")
+    private boolean hasFrontCache;
+
+    @Option(
             names = "--java-option",
             paramLabel = "OPTION",
             description = "With --costs, an option of the JVM that counts, as for a profiler.")
@@ -30,8 +35,11 @@ public final class CostOptions {
 
     /** Prints the costs and how they differ from the recorded ones, and returns the exit status. */
     public int reportCosts(long seed) throws IOException, InterruptedException {
-        CostTable table = CostProcess.countCosts(seed, javaOptions);
+        CostTable table = CostProcess.countCosts(seed, hasFrontCache, javaOptions);
         System.out.print(table.formatText());
+        if (hasFrontCache) {
+            return 0;
+        }
         if (recordsCosts) {
             // The old file is not read, so that this also resolves a merge conflict in it.
             Files.writeString(RECORDED_FILE, table.formatText());

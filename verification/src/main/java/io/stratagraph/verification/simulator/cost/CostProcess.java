@@ -32,7 +32,8 @@ final class CostProcess {
     private CostProcess() {}
 
     /** Throws if an answer is wrong or a request fails. */
-    static CostTable countCosts(long seed, List<String> furtherJavaOptions) throws IOException, InterruptedException {
+    static CostTable countCosts(long seed, boolean hasFrontCache, List<String> furtherJavaOptions)
+            throws IOException, InterruptedException {
         Path tableFile = Files.createTempFile("stratagraph-costs-", ".txt");
         try {
             List<String> command = new ArrayList<>(List.of(
@@ -44,7 +45,8 @@ final class CostProcess {
                     System.getProperty("java.class.path"),
                     CostProcess.class.getName(),
                     Long.toString(seed),
-                    tableFile.toString()));
+                    tableFile.toString(),
+                    Boolean.toString(hasFrontCache)));
             Process process =
                     new ProcessBuilder(command).redirectErrorStream(true).start();
             String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
@@ -58,12 +60,13 @@ final class CostProcess {
         }
     }
 
-    /** Takes the seed, and the file to which it writes the table. */
+    /** Takes the seed, the file to which it writes the table, and whether the front servers have caches. */
     public static void main(String[] arguments) throws ExecutionException, InterruptedException {
         FutureTask<Path> task = new FutureTask<>(() -> {
             Map<String, Map<Cost, Double>> rows = new LinkedHashMap<>();
             for (Mix mix : Mix.values()) {
-                rows.putAll(new CostRun(mix, Long.parseLong(arguments[0])).countCosts());
+                rows.putAll(new CostRun(mix, Long.parseLong(arguments[0]), Boolean.parseBoolean(arguments[2]))
+                        .countCosts());
             }
             return Files.writeString(Path.of(arguments[1]), new CostTable(rows).formatText());
         });

@@ -16,6 +16,7 @@ import io.stratagraph.simulation.NetworkConditions;
 import io.stratagraph.simulation.Simulation;
 import io.stratagraph.storage.StorageNode;
 import io.stratagraph.storage.partition.state.PartitionOptions;
+import io.stratagraph.transaction.cache.CacheOptions;
 import io.stratagraph.verification.simulator.cluster.ClusterNode;
 import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
 import io.stratagraph.verification.simulator.cluster.SimulatedLayout;
@@ -49,7 +50,8 @@ final class CostRun {
                     LoopConditions.DEFAULT.requestMemoryBytes()),
             false,
             0,
-            ReadPolicy.LEADER);
+            ReadPolicy.LEADER,
+            null);
 
     private static final int BATCH_ROW_COUNT = 1_000;
 
@@ -75,10 +77,11 @@ final class CostRun {
     private int sentCount;
     private int answeredCount;
 
-    CostRun(Mix mix, long seed) {
+    CostRun(Mix mix, long seed, boolean hasFrontCache) {
         this.traffic = new CostTraffic(mix);
         this.simulation = new Simulation(seed);
-        this.cluster = new SimulatedCluster(simulation, LAYOUT);
+        this.cluster = new SimulatedCluster(
+                simulation, hasFrontCache ? LAYOUT.withFrontCache(CacheOptions.ofCapacity(64 << 20)) : LAYOUT);
     }
 
     Map<String, Map<Cost, Double>> countCosts() throws IOException {

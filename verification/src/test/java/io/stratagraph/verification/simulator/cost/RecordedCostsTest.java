@@ -14,7 +14,7 @@ class RecordedCostsTest {
     @Test
     void noCountExceedsItsRecordedValue() throws IOException, InterruptedException {
         CostTable recorded = CostTable.parseText(Files.readString(Path.of("..").resolve(CostOptions.RECORDED_FILE)));
-        CostTable table = CostProcess.countCosts(1, List.of());
+        CostTable table = CostProcess.countCosts(1, false, List.of());
         assertThat(table.rows()).containsOnlyKeys(recorded.rows().keySet());
         assertThat(table.listChanges(recorded))
                 .as(

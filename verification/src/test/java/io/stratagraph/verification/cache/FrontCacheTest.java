@@ -1,0 +1,313 @@
+package io.stratagraph.verification.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.VersionRange;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.AdjacencyPage;
+import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.Operator;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.PropertyOrder;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.EdgeOrder;
+import io.stratagraph.model.schema.SchemaSpec;
+import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.protocol.cluster.ReadPolicy;
+import io.stratagraph.protocol.stream.StreamMethods;
+import io.stratagraph.runtime.Cancellable;
+import io.stratagraph.simulation.SimulatedMessage;
+import io.stratagraph.simulation.Simulation;
+import io.stratagraph.transaction.GraphTransaction;
+import io.stratagraph.transaction.cache.CacheOptions;
+import io.stratagraph.transaction.read.ReadBatcher;
+import io.stratagraph.transaction.read.ReadCounters;
+import io.stratagraph.transaction.read.Snapshot;
+import io.stratagraph.verification.simulator.cluster.ClusterNode;
+import io.stratagraph.verification.simulator.cluster.FrontProcess;
+import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
+import io.stratagraph.verification.simulator.cluster.SimulatedLayout;
+import io.stratagraph.verification.simulator.workload.SchemaOperator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** The front cache on a simulated cluster. {@code reader} reads through its cache, and another front server writes. */
+class FrontCacheTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(15);
+    private static final String KEY = "time";
+    private static final String PAID = "paid";
+    private static final String KNOWS = "knows";
+
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedCluster cluster = new SimulatedCluster(
+            simulation,
+            SimulatedLayout.SMALL.withFrontCache(new CacheOptions(1 << 20, 4, 16, 64, Duration.ofMillis(100))));
+    private FrontProcess reader;
+    private FrontProcess writer;
+    private ElementId vertex;
+    private ElementId remote;
+    private long keyReadCount;
+    private long nextLocalId;
+
+    @Test
+    void servesAnAcknowledgedWriteOfAnotherFrontServerWithoutReadingAKey() {
+        startCluster();
+        warmUp(readValue(vertex));
+
+        setValue(vertex, 1L);
+
+        assertThat(readFromCache(readValue(vertex))).isEqualTo(1L);
+    }
+
+    @Test
+    void returnsThePagesOfStorageAfterUpdatesInPlace() {
+        startCluster();
+        addEdges(KNOWS, 3);
+        addEdges(PAID, 20);
+        List<PropertyFilter> window = List.of(PropertyFilter.of(KEY, Operator.GTE, 19L));
+        List<String> labels = List.of(PAID, KNOWS);
+        PropertyOrder newest = new PropertyOrder(KEY, true);
+        List<AdjacencyQuery> queries = new ArrayList<>();
+        for (AdjacencyQuery.Output output : AdjacencyQuery.Output.values()) {
+            queries.add(AdjacencyQuery.of(Direction.OUT, labels, 10, output));
+            queries.add(new AdjacencyQuery(Direction.OUT, labels, null, window, null, 100, output, List.of(KEY)));
+            queries.add(new AdjacencyQuery(Direction.OUT, labels, null, List.of(), newest, 5, output, List.of()));
+            queries.add(new AdjacencyQuery(Direction.OUT, List.of(KNOWS), remote, List.of(), null, 2, output, null));
+        }
+        queries.forEach(query -> warmUp(readPage(query)));
+
+        addEdges(PAID, 2);
+        addEdges(KNOWS, 1);
+
+        for (AdjacencyQuery query : queries) {
+            assertThat(readFromCache(readPage(query))).as("%s", query).isEqualTo(readFromStorage(readPage(query)));
+        }
+    }
+
+    @Test
+    void removesADroppedVertexWithoutAFurtherRequest() {
+        startCluster();
+        setValue(vertex, "x".repeat(500));
+        warmUp(readValue(vertex));
+        assertThat(getCachedBytes()).isGreaterThan(500);
+
+        write(transaction -> transaction.dropVertex(vertex));
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(getCachedBytes()).isLessThan(50);
+    }
+
+    @Test
+    void discardsItsEntriesWhileItCannotFollowTheStream() {
+        startCluster();
+        warmUp(readValue(vertex));
+
+        simulation.getNetwork().isolate(cluster.getNode("front1").getMachine());
+        simulation.runFor(Duration.ofSeconds(12));
+
+        assertThat(getCachedBytes()).isZero();
+    }
+
+    @Test
+    void readsFromStorageWhileSyncsAreLostAndKeepsItsEntries() {
+        startCluster();
+        warmUp(readValue(vertex));
+        Cancellable loss = simulation.getNetwork().addInterceptor(message -> isSync(message) && !message.isRequest());
+
+        setValue(vertex, 1L);
+        assertThat(read(readValue(vertex))).isEqualTo(1L);
+        long startNanos = simulation.getNanos();
+        assertThat(read(readValue(vertex))).isEqualTo(1L);
+        assertThat(Duration.ofNanos(simulation.getNanos() - startNanos)).isLessThan(Duration.ofMillis(20));
+        loss.cancel();
+        simulation.runFor(Duration.ofMillis(600));
+        renewLease();
+
+        assertThat(readFromCache(readValue(vertex))).isEqualTo(1L);
+    }
+
+    @Test
+    void waitsOnlyForThePartitionsThatItReads() {
+        startCluster();
+        warmUp(readValue(vertex));
+        warmUp(readValue(remote));
+        String remoteLeader = findLeader(1).toString();
+        assertThat(findLeader(0).toString()).isNotEqualTo(remoteLeader);
+        simulation
+                .getNetwork()
+                .addInterceptor(message ->
+                        isSync(message) && message.getTarget().getName().equals(remoteLeader));
+
+        long startNanos = simulation.getNanos();
+        assertThat(readFromCache(readValue(vertex))).isEqualTo(0L);
+        assertThat(Duration.ofNanos(simulation.getNanos() - startNanos)).isLessThan(Duration.ofMillis(20));
+    }
+
+    @Test
+    void aDeposedLeaderHidesNoWriteOfItsSuccessor() {
+        startCluster();
+        warmUp(readValue(vertex));
+        ClusterNode deposed = findLeader(0);
+        cluster.getNode("front1").getMachine().pause();
+        deposed.getMachine().pause();
+        cluster.getNodes(NodeRole.STORAGE).stream()
+                .filter(node -> !node.equals(deposed))
+                .forEach(node ->
+                        simulation.getNetwork().partition(List.of(node.getMachine()), List.of(deposed.getMachine())));
+        simulation.runFor(Duration.ofSeconds(4));
+        setValue(vertex, 1L);
+
+        cluster.getNode("front1").getMachine().resume();
+        CompletableFuture<Object> value = startRead(readValue(vertex));
+        simulation.runFor(Duration.ofMillis(300));
+        deposed.getMachine().resume();
+
+        assertThat(simulation.await(value)).isEqualTo(1L);
+    }
+
+    @Test
+    void followsNoStreamBeforeTheUpgradeIsFinalized() {
+        cluster.getNodes().forEach(node -> node.installRelease(new VersionRange(3, 3)));
+        List<SimulatedMessage> syncs = new ArrayList<>();
+        simulation.getNetwork().addInterceptor(message -> isSync(message) && syncs.add(message));
+        startCluster();
+
+        warmUp(readValue(vertex));
+
+        assertThat(syncs).isEmpty();
+    }
+
+    private void startCluster() {
+        cluster.waitUntilReady(TIMEOUT);
+        simulation.await(
+                new SchemaOperator(cluster).applySchema(new SchemaSpec(List.of(), List.of(new EdgeOrder(PAID, KEY)))));
+        reader = cluster.getNode("front1").findFront();
+        writer = cluster.getNode("front2").findFront();
+        vertex = addVertex(0);
+        remote = addVertex(1);
+    }
+
+    private ElementId addVertex(int partition) {
+        ElementId id = LongStream.range(0, 100)
+                .mapToObj(number -> ElementId.of("v" + number))
+                .filter(candidate -> cluster.getInitialSlots().getPartition(candidate.getSlot()) == partition)
+                .findFirst()
+                .orElseThrow();
+        write(transaction -> transaction.addVertex(
+                new VertexRecord(id, "account", Map.of(KEY, List.of(PropertyValue.of(0L)))), false));
+        return id;
+    }
+
+    private void addEdges(String label, int count) {
+        write(transaction -> LongStream.range(nextLocalId, nextLocalId + count)
+                .forEach(number -> transaction.addEdge(new EdgeRecord(
+                        new EdgeKey(vertex, label, remote, ElementId.of(number), false), Map.of(KEY, number)))));
+        nextLocalId += count;
+    }
+
+    private void setValue(ElementId id, Object value) {
+        write(transaction -> transaction.setProperty(id, KEY, List.of(PropertyValue.of(value))));
+    }
+
+    /** Also waits until the participants have the decision. */
+    private void write(Consumer<GraphTransaction> body) {
+        simulation.await(writer.call(
+                front -> front.transactions().runWrite(front.getDeadlineNanos(TIMEOUT), transaction -> {
+                    body.accept(transaction);
+                    return CompletableFuture.completedFuture(true);
+                })));
+        simulation.runFor(Duration.ofMillis(10));
+    }
+
+    private static Function<Snapshot, CompletableFuture<Object>> readValue(ElementId id) {
+        return snapshot -> snapshot.readVertices(List.of(id), VertexQuery.WHOLE)
+                .thenApply(rows -> rows.getFirst().getValues(KEY).getFirst().value());
+    }
+
+    private Function<Snapshot, CompletableFuture<Object>> readPage(AdjacencyQuery query) {
+        return snapshot -> snapshot.readAdjacencyPage(vertex, query, null).thenApply(FrontCacheTest::listContents);
+    }
+
+    private static List<Object> listContents(AdjacencyPage page) {
+        return Arrays.asList(
+                page.count(),
+                page.neighbors(),
+                List.copyOf(page.edges()),
+                page.summary() == null ? null : page.summary().getMax(),
+                page.cursor());
+    }
+
+    private void warmUp(Function<Snapshot, CompletableFuture<Object>> query) {
+        for (int count = 0; count < 6; count++) {
+            read(query);
+            simulation.runFor(Duration.ofMillis(30));
+        }
+    }
+
+    /** An idle partition has no lease, so its first sync closes nothing. */
+    private void renewLease() {
+        for (int count = 0; count < 2; count++) {
+            read(readValue(vertex));
+            simulation.runFor(Duration.ofMillis(30));
+        }
+    }
+
+    private Object read(Function<Snapshot, CompletableFuture<Object>> query) {
+        return simulation.await(startRead(query));
+    }
+
+    private CompletableFuture<Object> startRead(Function<Snapshot, CompletableFuture<Object>> query) {
+        return reader.call(front -> front.transactions()
+                .runRead(
+                        front.getDeadlineNanos(TIMEOUT),
+                        transaction -> query.apply(transaction.getSnapshot())
+                                .whenComplete((_, _) ->
+                                        keyReadCount = transaction.getCounters().getKeyReadCount())));
+    }
+
+    private Object readFromCache(Function<Snapshot, CompletableFuture<Object>> query) {
+        Object result = read(query);
+        assertThat(keyReadCount).as("keys read from storage").isZero();
+        return result;
+    }
+
+    private Object readFromStorage(Function<Snapshot, CompletableFuture<Object>> query) {
+        return simulation.await(reader.call(front -> front.view()
+                .getSnapshotTimestamp()
+                .thenCompose(timestamp -> query.apply(new Snapshot(
+                        front.view(),
+                        new ReadBatcher(front.runtime(), front.view(), ReadPolicy.LEADER),
+                        timestamp,
+                        front.transactions().createContext(front.getDeadlineNanos(TIMEOUT)),
+                        new ReadCounters())))));
+    }
+
+    private double getCachedBytes() {
+        return reader.runtime()
+                .getMeterRegistry()
+                .get("stratagraph.front.cache.bytes")
+                .gauge()
+                .value();
+    }
+
+    private ClusterNode findLeader(int partition) {
+        return cluster.getNode(reader.view().getRouter().getLeader(partition));
+    }
+
+    private static boolean isSync(SimulatedMessage message) {
+        return message.getMethod().id() == StreamMethods.SYNC.id();
+    }
+}
