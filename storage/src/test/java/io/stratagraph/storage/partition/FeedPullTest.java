@@ -9,6 +9,7 @@ import io.stratagraph.model.Version;
 import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.schema.FeedConfig;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.feed.FeedCursor;
@@ -24,7 +25,9 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
@@ -302,6 +305,26 @@ class FeedPullTest {
 
         assertThat(listStoredValues()).allMatch(value -> value.length() < 200_000);
         assertThat(readValues(start, SMALL_PAGE_BYTES).equals(List.of(List.of(0L), List.of(text, 1L), List.of(2L))))
+                .isTrue();
+    }
+
+    @Test
+    void returnsAnElementNearTheMemoryLimitOfTheNodes() {
+        FeedCursor start = turnFeedOn(LONG_RETENTION);
+        List<PropertyValue> values = Collections.nCopies(110, PropertyValue.of("x".repeat(1 << 20)));
+        Mutation creation = new Mutation.CreateVertex(
+                new VertexRecord(cluster.allocateVertexId(0), "document", Map.of("parts", values)));
+        client.commit(creation);
+        cluster.runForMillis(3_000);
+        FeedMerger.Page page = readPage(readPage(start, PAGE_BYTES).cursor(), PAGE_BYTES);
+
+        assertThat(page.transactions()
+                        .getFirst()
+                        .records()
+                        .getFirst()
+                        .decodeShare()
+                        .mutations()
+                        .equals(List.of(creation)))
                 .isTrue();
     }
 

@@ -5,9 +5,12 @@ import io.stratagraph.protocol.cluster.RecoveryMethods;
 import io.stratagraph.simulation.Simulation;
 import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
 import io.stratagraph.verification.simulator.history.FeedSpan;
+import io.stratagraph.verification.simulator.history.Violation;
 import io.stratagraph.verification.simulator.workload.SchemaOperator;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,7 @@ final class FeedScenario {
     private final SchemaOperator schemaOperator;
     private final FeedFollower follower;
     private final @Nullable FeedConfig config;
+    private final Set<Long> repairedEpochs = new TreeSet<>();
     private boolean mayRefuseReader;
     private boolean isStarted;
 
@@ -36,13 +40,15 @@ final class FeedScenario {
                 ? null
                 : expiresCursors ? new FeedConfig(random.nextInt(1, 4)) : LONG_RETENTION;
         this.mayRefuseReader = expiresCursors || losesMajority;
-        // A power cut also causes a repair if a partition has not yet logged that a unique index is ready.
         simulation.getNetwork().addInterceptor(message -> {
-            mayRefuseReader |= message.getMethod().id() == RecoveryMethods.ADVANCE.id()
-                    && message.decodeRequest(RecoveryMethods.ADVANCE).orElse(null)
-                            instanceof RecoveryMethods.StepRequest(int _, RecoveryMethods.Step step)
-                    && step != null
-                    && step.status() == RecoveryMethods.Status.REPAIRING;
+            if (!message.isRequest()
+                    && message.getMethod().id() == RecoveryMethods.ADVANCE.id()
+                    && message.decodeBody(RecoveryMethods.ADVANCE).orElse(null) instanceof RecoveryMethods.Report report
+                    && report.status() == RecoveryMethods.Status.REPAIRING) {
+                // A power cut also causes a repair if a partition has not yet logged that a unique index is ready.
+                mayRefuseReader = true;
+                repairedEpochs.add(report.epoch());
+            }
             return false;
         });
     }
@@ -86,7 +92,14 @@ final class FeedScenario {
         }
     }
 
+    /** Demands that no cursor has survived a repair, and returns all that the reader has read. */
     List<FeedSpan> finishSpans() {
-        return isStarted ? follower.finishSpans() : List.of();
+        List<FeedSpan> spans = isStarted ? follower.finishSpans() : List.of();
+        for (long epoch : repairedEpochs) {
+            if (spans.stream().anyMatch(span -> span.continuesInto(epoch))) {
+                throw new Violation("Feed: a cursor was accepted after the repair of epoch=" + epoch);
+            }
+        }
+        return spans;
     }
 }

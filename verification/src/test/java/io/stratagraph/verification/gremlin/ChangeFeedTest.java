@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.verification.cluster.TestCluster;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -123,6 +124,22 @@ class ChangeFeedTest {
                         + saved.substring(saved.indexOf("cursor=") + 7).strip())))
                 .containsExactly("after");
         assertThat(directory.resolve("backup/manifest.json")).content().doesNotContain("feed");
+
+        Path targetDirectory = Files.createDirectory(directory.resolve("target"));
+        try (TestCluster target = TestCluster.start(
+                targetDirectory, ClusterLayout.createSmall(1, 1, 1, 1, TestCluster.findFreeBasePort()))) {
+            target.applySchema("change_feed: {retention: 5m}");
+            target.runSuccessfully(
+                    "backup", "restore", directory.resolve("backup").toString());
+
+            assertThat(target.runSuccessfully(
+                            "changes", "tail", "--from=earliest", "--until-current", "--labels=copied"))
+                    .contains("before", "between")
+                    .doesNotContain("after");
+            assertThat(target.runCommand("changes", "tail", "--from=" + fetchCurrentCursor())
+                            .errorOutput())
+                    .contains("is invalid");
+        }
     }
 
     @Test

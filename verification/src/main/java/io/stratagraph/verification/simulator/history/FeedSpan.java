@@ -20,6 +20,11 @@ public final class FeedSpan {
         return cursor;
     }
 
+    /** Returns whether the span began before {@code epoch}, and has a page of it or of a later one. */
+    public boolean continuesInto(long epoch) {
+        return snapshot.epoch() < epoch && cursor.epoch() >= epoch;
+    }
+
     public void addTransactions(List<FeedMerger.Transaction> page, FeedCursor nextCursor) {
         transactions.addAll(page);
         cursor = nextCursor;
