@@ -6,9 +6,7 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.query.EdgeRanges;
 import io.stratagraph.protocol.cluster.ClusterView;
-import io.stratagraph.protocol.cluster.PartitionRouter;
 import io.stratagraph.protocol.transaction.AbortReason;
-import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.protocol.transaction.TransactionMethods.AdvisoryLock;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
@@ -46,11 +44,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class ContendedWrites {
     private static final int MAX_QUEUE_LENGTH = 4_096;
-    private static final int MAX_BATCH_SIZE = 64;
+    private static final int MAX_BATCH_SIZE = 256;
     private static final int MAX_CONFLICT_KEY_COUNT = 16;
+    private static final int BATCH_SMOOTHING_COUNT = 8;
 
-    /** A batch takes no more requests after this, so that it commits well before its lock expires. */
-    private static final long MAX_BATCH_NANOS = AdvisoryLock.MAX_HOLD_NANOS / 4;
+    /** A batch runs requests for this long after its first read, or for as long as its timestamp and that read took. */
+    private static final long MIN_RUN_NANOS = AdvisoryLock.MIN_LEASE_NANOS / 4;
 
     /** A batch has the earliest deadline of its requests, so a request with less time than this runs alone. */
     private static final long MIN_SHARED_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -58,14 +57,11 @@ final class ContendedWrites {
     /** A request that runs longer than this is not worth running twice, and no queue waits for it. */
     private static final long MAX_REQUEST_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long MIN_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** A write request whose attempts so far have applied nothing. */
     interface Request {
-        long getDeadlineNanos();
-
-        /** A batch has the requests of one user, whom the change feed names. */
-        String getUserName();
+        RequestContext getContext();
 
         /** Returns false if the request needs a transaction of its own. */
         boolean isCombinable();
@@ -96,6 +92,11 @@ final class ContendedWrites {
         Entry toUncombinable() {
             return new Entry(request, false, group, List.of(), Map.of());
         }
+
+        /** A batch has the requests of one user, whom the change feed names. */
+        String getUserName() {
+            return request.getContext().getUserName();
+        }
     }
 
     private final EventLoop loop;
@@ -109,7 +110,7 @@ final class ContendedWrites {
         this.manager = manager;
     }
 
-    /** Queues {@code request} and returns true if {@code attempt} reads and writes a vertex known to be contended. */
+    /** Queues or refuses {@code request} and returns true if {@code attempt} reads and writes a vertex known to be contended. */
     boolean enqueueIfContended(Request request, GraphTransaction attempt, long attemptStartNanos) {
         if (queues.isEmpty() || attempt.isReadOnly() || loop.getNanos() - attemptStartNanos > MAX_REQUEST_NANOS) {
             return false;
@@ -117,13 +118,14 @@ final class ContendedWrites {
         for (ReadCondition condition : attempt.getWriteState().reads().collectConditions()) {
             VertexQueue queue = queues.get(findRewrittenVertex(attempt, condition));
             if (queue != null) {
-                return queue.offer(request, attempt);
+                queue.addRequest(request, attempt);
+                return true;
             }
         }
         return false;
     }
 
-    /** Queues {@code request} and returns true if {@code error} is a conflict on a vertex that it reads and writes. */
+    /** Queues or refuses {@code request} and returns true if {@code error} is a conflict on a vertex that it reads and writes. */
     boolean enqueueAfterConflict(Request request, GraphTransaction attempt, Throwable error) {
         if (!(error instanceof AbortedException aborted) || aborted.abort.reason() != AbortReason.CONFLICT) {
             return false;
@@ -133,7 +135,8 @@ final class ContendedWrites {
                 failed instanceof ReadCondition.VertexExistence existence ? existence.vertex() : findReadVertex(failed);
         for (ReadCondition condition : attempt.getWriteState().reads().collectConditions()) {
             if (conflicting != null && conflicting.equals(findRewrittenVertex(attempt, condition))) {
-                return queues.computeIfAbsent(conflicting, VertexQueue::new).offer(request, attempt);
+                queues.computeIfAbsent(conflicting, VertexQueue::new).addRequest(request, attempt);
+                return true;
             }
         }
         return false;
@@ -177,6 +180,10 @@ final class ContendedWrites {
         return change == null || change.hidesStored() ? null : vertex;
     }
 
+    private long getRemainingNanos(Entry entry) {
+        return entry.request.getContext().getDeadlineNanos() - loop.getNanos();
+    }
+
     private final class VertexQueue {
         private final ElementId vertex;
         private final Deque<Entry> entries = new ArrayDeque<>();
@@ -190,23 +197,57 @@ final class ContendedWrites {
         private long batchCount;
         private boolean wasLastBatchGrouped;
 
+        /** The moving average of the time from requesting the lock to releasing it. */
+        private long meanBatchNanos;
+
+        /** How many requests fit into the run time of a batch; {@code 1 <= batchCapacity <= MAX_BATCH_SIZE}. */
+        private int batchCapacity = MAX_BATCH_SIZE;
+
         VertexQueue(ElementId vertex) {
             this.vertex = vertex;
         }
 
-        boolean offer(Request request, GraphTransaction attempt) {
-            if (entries.size() >= MAX_QUEUE_LENGTH) {
-                return false;
-            }
+        void addRequest(Request request, GraphTransaction attempt) {
             List<ReadCondition> reads = attempt.getWriteState().reads().collectConditions();
-            entries.addLast(new Entry(
+            Entry entry = new Entry(
                     request,
                     request.isCombinable(),
                     manager.collectSearches(attempt).isEmpty() ? findGroup(request, reads) : request,
                     reads,
-                    attempt.getWriteState().cache().sampleVertices()));
-            startNextBatch();
-            return true;
+                    attempt.getWriteState().cache().sampleVertices());
+            if (entries.size() < MAX_QUEUE_LENGTH && canRunInTime(entry)) {
+                entries.addLast(entry);
+                startNextBatch();
+            } else {
+                request.handleFailure(StratagraphException.retryable(
+                        "a vertex that the request reads and writes is overloaded: queuedRequestCount=%d, remainingTimeoutMillis=%d"
+                                .formatted(entries.size(), TimeUnit.NANOSECONDS.toMillis(getRemainingNanos(entry)))));
+            }
+        }
+
+        /**
+         * Returns whether the queued requests of the group of {@code entry} need at most half of its remaining time. Without that
+         * margin, requests would reach the head too late to share a batch, and the queue would slow down further.
+         */
+        private boolean canRunInTime(Entry entry) {
+            long maxWaitNanos = Math.max(0, getRemainingNanos(entry) / 2);
+            if (entries.size() * meanBatchNanos <= maxWaitNanos) {
+                return true;
+            }
+            long waitNanos = 0;
+            for (Entry queued : entries) {
+                if (Objects.equals(queued.group, entry.group)) {
+                    waitNanos += canShareBatch(queued) ? meanBatchNanos / batchCapacity : meanBatchNanos;
+                }
+            }
+            return waitNanos <= maxWaitNanos;
+        }
+
+        /** The capacity changes by a factor of 2 at most, so that one pause of the lane refuses nothing. */
+        void recordBatchSize(int runCount, int takenCount) {
+            batchCapacity = runCount < takenCount
+                    ? Math.max(runCount, batchCapacity / 2)
+                    : Math.min(MAX_BATCH_SIZE, 2 * batchCapacity);
         }
 
         /** Returns all conflict keys of the request, so that a further conflict splits any group, or null if it has none. */
@@ -247,22 +288,36 @@ final class ContendedWrites {
             }
             isBusy = true;
             batchCount++;
-            PartitionRouter router = view.getRouter();
-            int partition = view.getMap().getPartitionOfSlot(vertex.getSlot());
-            String leader = router.getLeader(partition);
-            AdvisoryLock lock =
-                    new AdvisoryLock(partition, vertex, loop.getRandom().nextLong());
+            long startNanos = loop.getNanos();
+            AdvisoryLockRequest lock = new AdvisoryLockRequest(loop, view, vertex);
             Runnable release = () -> {
-                router.sendToReplica(partition, leader, TransactionMethods.RELEASE_ADVISORY_LOCK, lock);
-                finishBatch();
+                lock.release();
+                finishBatch(loop.getNanos() - startNanos);
             };
-            router.callReplica(
-                            partition,
-                            leader,
-                            TransactionMethods.ACQUIRE_ADVISORY_LOCK,
-                            lock,
-                            AdvisoryLock.MAX_WAIT_NANOS)
-                    .whenComplete((_, _) -> new Batch(this, takeBatch(), release).start());
+            lock.acquire(this::hasLiveRequest).thenRun(() -> {
+                if (hasLiveRequest()) {
+                    new Batch(this, takeBatch(), release).start();
+                } else {
+                    release.run();
+                }
+            });
+        }
+
+        /** First fails the requests that are cancelled or past their deadline, each of which would take a batch of its own. */
+        private boolean hasLiveRequest() {
+            List<Entry> ended = new ArrayList<>();
+            entries.removeIf(entry -> hasEnded(entry) && ended.add(entry));
+            for (Entry entry : ended) {
+                entry.request.handleFailure(Objects.requireNonNullElseGet(
+                        entry.request.getContext().getCancellation(),
+                        () -> StratagraphException.retryable(
+                                "the request reached its deadline in the queue of a contended vertex")));
+            }
+            return !entries.isEmpty();
+        }
+
+        private boolean hasEnded(Entry entry) {
+            return entry.request.getContext().getCancellation() != null || getRemainingNanos(entry) <= 0;
         }
 
         private List<Entry> takeBatch() {
@@ -275,9 +330,7 @@ final class ContendedWrites {
                 Entry entry = queued.next();
                 if (Objects.equals(entry.group, group)
                         && (batch.isEmpty()
-                                || entry.request
-                                        .getUserName()
-                                        .equals(batch.getFirst().request.getUserName()))) {
+                                || entry.getUserName().equals(batch.getFirst().getUserName()))) {
                     if (!batch.isEmpty() && !(canShareBatch(batch.getFirst()) && canShareBatch(entry))) {
                         break;
                     }
@@ -289,15 +342,18 @@ final class ContendedWrites {
         }
 
         private boolean canShareBatch(Entry entry) {
-            return entry.isCombinable && entry.request.getDeadlineNanos() - loop.getNanos() > MIN_SHARED_TIMEOUT_NANOS;
+            return entry.isCombinable && getRemainingNanos(entry) > MIN_SHARED_TIMEOUT_NANOS;
         }
 
-        private void finishBatch() {
+        private void finishBatch(long durationNanos) {
+            meanBatchNanos += (durationNanos - meanBatchNanos) / Math.min(batchCount, BATCH_SMOOTHING_COUNT);
             isBusy = false;
             startNextBatch();
             if (!isBusy) {
                 long lastBatch = batchCount;
-                loop.schedule(IDLE_NANOS, () -> {
+                // A lane that forgot the vertex while the others use it would commit without the lock, and abort a
+                // batch.
+                loop.schedule(Math.max(MIN_IDLE_NANOS, 2 * meanBatchNanos), () -> {
                     if (batchCount == lastBatch) {
                         queues.remove(vertex, this);
                     }
@@ -314,6 +370,9 @@ final class ContendedWrites {
         private final List<Runnable> completions = new ArrayList<>();
         private final long startNanos = loop.getNanos();
 
+        /** The batch starts no request after this. */
+        private long closeNanos;
+
         /** Whether the lock is released and all requests but the running one are queued again. */
         private boolean isDetached;
 
@@ -325,22 +384,25 @@ final class ContendedWrites {
 
         void start() {
             long remainingNanos = entries.stream()
-                    .mapToLong(entry -> entry.request.getDeadlineNanos() - startNanos)
+                    .mapToLong(ContendedWrites.this::getRemainingNanos)
                     .min()
                     .orElseThrow();
             WriteOptions options = entries.getFirst().request.getOptions();
             RequestContext context = manager.createContext(startNanos + remainingNanos);
             manager.begin(Mode.WRITE, options, context).whenComplete((transaction, error) -> {
                 if (error == null) {
-                    transaction
-                            .getContext()
-                            .setUserName(entries.getFirst().request.getUserName());
+                    transaction.getContext().setUserName(entries.getFirst().getUserName());
                     // After a failure, each request reads for itself and gets its own error.
                     transaction
                             .getWriteState()
                             .cache()
                             .prefetchForBatch(queue.vertex, entries.stream().map(Entry::expectedVertices))
-                            .whenComplete((_, _) -> runNextRequest(transaction));
+                            .whenComplete((_, _) -> {
+                                long nowNanos = loop.getNanos();
+                                closeNanos =
+                                        nowNanos + Math.clamp(nowNanos - startNanos, MIN_RUN_NANOS, MAX_REQUEST_NANOS);
+                                runNextRequest(transaction);
+                            });
                 } else {
                     releaseLock.run();
                     entries.forEach(entry -> entry.request.handleFailure(Futures.unwrap(error)));
@@ -365,7 +427,7 @@ final class ContendedWrites {
                             return;
                         }
                         completions.add(completion);
-                        if (completions.size() < entries.size() && loop.getNanos() - startNanos < MAX_BATCH_NANOS) {
+                        if (completions.size() < entries.size() && loop.getNanos() - closeNanos < 0) {
                             runNextRequest(transaction);
                         } else {
                             commitBatch(transaction);
@@ -421,6 +483,7 @@ final class ContendedWrites {
         private void commitBatch(GraphTransaction transaction) {
             List<Entry> included = entries.subList(0, completions.size());
             CompletableFuture<Void> committed = manager.commit(transaction);
+            queue.recordBatchSize(completions.size(), entries.size());
             queue.requeue(entries.subList(completions.size(), entries.size()));
             Object group = entries.getFirst().group;
             if (group != null && completions.size() < entries.size()) {

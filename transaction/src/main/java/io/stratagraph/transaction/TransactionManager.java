@@ -388,13 +388,8 @@ public final class TransactionManager {
         }
 
         @Override
-        public long getDeadlineNanos() {
-            return context.getDeadlineNanos();
-        }
-
-        @Override
-        public String getUserName() {
-            return context.getUserName();
+        public RequestContext getContext() {
+            return context;
         }
 
         /** A transaction does not read its own idempotency claims, so two copies of a request must not share one. */

@@ -66,8 +66,8 @@ public final class TransactionMethods {
 
     /** One request, with a random {@code holderId}, for the lock that orders the writers of a contended vertex. */
     public record AdvisoryLock(int partition, ElementId vertex, long holderId) {
-        public static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-        public static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+        /** A lock expires no earlier than this after its grant. */
+        public static final long MIN_LEASE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     }
 
     /**

@@ -40,7 +40,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Increments one counter 1,000 times per simulated second through many lanes. */
 @Tag("slow")
 class ContendedWritesTest {
-    private static final ElementId COUNTER = ElementId.of(0);
+    static final ElementId COUNTER = ElementId.of(0);
     private static final int LANE_COUNT = 12;
     private static final int REQUEST_COUNT = 3_000;
 
@@ -378,7 +378,7 @@ class ContendedWritesTest {
                 });
     }
 
-    private static CompletableFuture<Long> readCounter(GraphTransaction transaction) {
+    static CompletableFuture<Long> readCounter(GraphTransaction transaction) {
         return transaction
                 .getReader()
                 .readVertices(List.of(COUNTER), VertexQuery.WHOLE)

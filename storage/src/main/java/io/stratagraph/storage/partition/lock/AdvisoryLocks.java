@@ -15,9 +15,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * First-come, first-served locks with which front servers take turns at a contended vertex. They are not replicated, and
  * no answer depends on them: a transaction is validated whether it holds one or not.
+ *
+ * <p>A holder needs three round trips, so the lease adapts. It doubles when a release arrives after the expiry, which a dead holder
+ * never causes, and halves when a holder needed under a quarter of it.
  */
 public final class AdvisoryLocks {
     private static final int MAX_QUEUE_LENGTH = 1_024;
+    private static final long MAX_LEASE_NANOS = 16 * AdvisoryLock.MIN_LEASE_NANOS;
 
     private static final class LockQueue {
         /** By holder id. The first one holds the lock. */
@@ -25,6 +29,9 @@ public final class AdvisoryLocks {
 
         @Nullable
         Cancellable expiry;
+
+        long leaseNanos = AdvisoryLock.MIN_LEASE_NANOS;
+        long grantNanos;
     }
 
     private final EventLoop loop;
@@ -47,13 +54,20 @@ public final class AdvisoryLocks {
     /** Releases the lock, or withdraws the request for it. */
     public void release(AdvisoryLock lock) {
         LockQueue queue = queues.get(lock.vertex());
-        CompletableFuture<Void> grant = queue == null ? null : queue.grants.remove(lock.holderId());
-        if (queue == null || grant == null) {
+        if (queue == null) {
+            return;
+        }
+        CompletableFuture<Void> grant = queue.grants.remove(lock.holderId());
+        if (grant == null) {
+            queue.leaseNanos = Math.min(MAX_LEASE_NANOS, 2 * queue.leaseNanos);
             return;
         }
         boolean wasWaiting = grant.complete(null);
         if (!wasWaiting && queue.expiry != null) {
             queue.expiry.cancel();
+            if (loop.getNanos() - queue.grantNanos < queue.leaseNanos / 4) {
+                queue.leaseNanos = Math.max(AdvisoryLock.MIN_LEASE_NANOS, queue.leaseNanos / 2);
+            }
         }
         grantFirst(lock.partition(), lock.vertex(), queue);
     }
@@ -63,8 +77,9 @@ public final class AdvisoryLocks {
         if (first == null) {
             queues.remove(vertex);
         } else if (first.getValue().complete(null)) {
-            queue.expiry = loop.schedule(
-                    AdvisoryLock.MAX_HOLD_NANOS, () -> release(new AdvisoryLock(partition, vertex, first.getKey())));
+            queue.grantNanos = loop.getNanos();
+            queue.expiry =
+                    loop.schedule(queue.leaseNanos, () -> release(new AdvisoryLock(partition, vertex, first.getKey())));
         }
     }
 }
