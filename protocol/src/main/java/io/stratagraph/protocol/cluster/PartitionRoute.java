@@ -62,6 +62,7 @@ public final class PartitionRoute {
     private final NodeRuntime runtime;
     private final ClusterView view;
     private final int partition;
+    private final LatencyBaseline baseline = new LatencyBaseline();
 
     /** Those of the cluster map, in its order, and any other node that was named as leader since. */
     private List<Replica> replicas = new ArrayList<>();
@@ -248,6 +249,19 @@ public final class PartitionRoute {
         return failureCount > 1 && getNanos() - lastFailureNanos < LEADERLESS_NANOS;
     }
 
+    boolean isWaitingForLeader() {
+        return isKnownLeaderless()
+                || (openLeaderCallCount > 0 && failureCount > 0)
+                || unavailableUntilNanos - getNanos() > 0
+                || replicas.stream().anyMatch(replica -> replica.monitor.isSilent());
+    }
+
+    boolean isAvoided(String nodeName) {
+        return replicas.stream()
+                .anyMatch(replica ->
+                        replica.detector.isSlow() && replica.getName().equals(nodeName));
+    }
+
     /** Returns whether this loop has found no leader for longer than an election takes. */
     public boolean isOutageProlonged() {
         return failureCount > 1 && lastFailureNanos - firstFailureNanos > MAX_OUTAGE_WAIT_NANOS;
@@ -330,20 +344,23 @@ public final class PartitionRoute {
 
     private void finishLatencyRound(List<Replica> measured, List<Long> latencies) {
         isLatencyRoundRunning = false;
-        long medianNanos = latencies.stream().sorted().toList().get(latencies.size() / 2);
-        boolean isUniform =
-                latencies.stream().noneMatch(latencyNanos -> SlowReplicaDetector.isOutlier(latencyNanos, medianNanos));
+        long baselineNanos = baseline.recordRound(latencies);
+        boolean isUniform = latencies.stream()
+                .noneMatch(latencyNanos -> SlowReplicaDetector.isOutlier(latencyNanos, baselineNanos));
         uniformLatencyNanos = isUniform ? meanReadLatencyNanos : 0;
         for (int index = 0; index < measured.size(); index++) {
             Replica replica = measured.get(index);
-            if (replica.detector.recordRound(latencies.get(index), medianNanos, getNanos())) {
+            // A slow node has many replicas, so only the first to be avoided and the last to recover are logged.
+            if (replica.detector.recordRound(latencies.get(index), baselineNanos, getNanos())
+                    && view.getRouter().countAvoidedReplicas(replica.getName())
+                            == (replica.detector.isSlow() ? 1 : 0)) {
                 LOG.info(
-                        "Reads of partition={} {} node={}: latencyMillis={}, medianLatencyMillis={}",
-                        partition,
+                        "Reads {} node={}: partition={}, latencyMillis={}, baselineMillis={}",
                         replica.detector.isSlow() ? "avoid" : "no longer avoid",
                         replica.getName(),
+                        partition,
                         TimeUnit.NANOSECONDS.toMillis(latencies.get(index)),
-                        TimeUnit.NANOSECONDS.toMillis(medianNanos));
+                        TimeUnit.NANOSECONDS.toMillis(baselineNanos));
             }
         }
     }

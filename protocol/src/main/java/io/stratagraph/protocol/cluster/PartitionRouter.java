@@ -86,6 +86,18 @@ public final class PartitionRouter {
         return getRoute(partition).isKnownLeaderless();
     }
 
+    /** Returns whether calls to some partition wait for a leader, or for one that does not respond. */
+    public boolean hasLeaderlessPartition() {
+        return routes.values().stream().anyMatch(PartitionRoute::isWaitingForLeader);
+    }
+
+    /** Returns of how many partitions reads avoid the replica on {@code nodeName}. */
+    long countAvoidedReplicas(String nodeName) {
+        return routes.values().stream()
+                .filter(route -> route.isAvoided(nodeName))
+                .count();
+    }
+
     /** Returns the serving partitions that have no reachable replica, or whose reads are being refused because none serves them. */
     public List<Integer> listUnavailablePartitions() {
         return view.getMap().slots().listServingPartitions().stream()

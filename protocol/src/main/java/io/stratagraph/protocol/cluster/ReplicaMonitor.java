@@ -82,6 +82,12 @@ public final class ReplicaMonitor {
         return isUnreachable;
     }
 
+    /** Returns whether calls are open, and the replica has ignored a probe for a tick or is unreachable. */
+    boolean isSilent() {
+        return openCallCount > 0
+                && (isUnreachable || silentTickCount > PROBE_PERIOD_TICKS + probeRoundTripNanos / TICK_NANOS);
+    }
+
     long getProbeRoundTripNanos() {
         return probeRoundTripNanos;
     }

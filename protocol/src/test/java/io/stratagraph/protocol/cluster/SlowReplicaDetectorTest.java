@@ -2,13 +2,17 @@ package io.stratagraph.protocol.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SlowReplicaDetectorTest {
     private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final int REPLICA_COUNT = 200;
 
     private final SlowReplicaDetector detector = new SlowReplicaDetector();
     private long nowNanos;
@@ -46,6 +50,35 @@ class SlowReplicaDetectorTest {
         assertThat(measureAvoidanceNanos()).isEqualTo(2 * SlowReplicaDetector.MIN_AVOIDANCE_NANOS);
         nowNanos += SlowReplicaDetector.MAX_AVOIDANCE_NANOS;
         assertThat(measureAvoidanceNanos()).isEqualTo(SlowReplicaDetector.MIN_AVOIDANCE_NANOS);
+    }
+
+    @Test
+    void avoidsAlmostNoReplicaAmongEqualOnesWithJitter() {
+        assertThat(countAvoidances(0, 0)).isLessThan(REPLICA_COUNT / 20);
+    }
+
+    @Test
+    void keepsAvoidingAReplicaThatIsSlowInHalfOfTheRounds() {
+        assertThat(countAvoidances(0.5, 400)).isBetween(REPLICA_COUNT, 3 * REPLICA_COUNT);
+    }
+
+    /** Returns how often the first replicas of many partitions begin to be avoided in ten minutes, at a mean jitter of 25 ms. */
+    private static int countAvoidances(double delayProbability, long delayMillis) {
+        Random random = new Random(1);
+        int avoidanceCount = 0;
+        for (int replica = 0; replica < REPLICA_COUNT; replica++) {
+            LatencyBaseline baseline = new LatencyBaseline();
+            SlowReplicaDetector firstDetector = new SlowReplicaDetector();
+            for (long nanos = 0; nanos < TimeUnit.MINUTES.toNanos(10); nanos += ROUND_NANOS) {
+                List<Long> latencies = Stream.of(random.nextDouble() < delayProbability ? delayMillis : 0L, 0L, 0L)
+                        .map(millis -> (long) (1e6 * (5 + millis + 25 * random.nextExponential())))
+                        .toList();
+                boolean hasChanged =
+                        firstDetector.recordRound(latencies.getFirst(), baseline.recordRound(latencies), nanos);
+                avoidanceCount += hasChanged && firstDetector.isSlow() ? 1 : 0;
+            }
+        }
+        return avoidanceCount;
     }
 
     private long measureAvoidanceNanos() {

@@ -13,6 +13,7 @@ import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.protocol.cluster.PartitionRouter;
 import io.stratagraph.protocol.cluster.RoutingMethods;
 import io.stratagraph.protocol.expiry.ExpiryMethods;
 import io.stratagraph.protocol.storage.ReadBatch;
@@ -255,6 +256,29 @@ class ReadRoutingTest {
         readRequests.getFirst().deliver();
         assertThat(simulation.await(reads.get(2))).hasSize(1).doesNotContainNull();
         assertThat(readRequests).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsALeaderlessPartitionOnlyWhileCallsWaitForOne(boolean isKilled) {
+        PartitionRouter router = front.view().getRouter();
+        SimulatedNode leader = cluster.getNode(router.getLeader(1)).getMachine();
+        // The loss of the metadata leader would delay the read's timestamp instead.
+        CompletableFuture<GraphTransaction> begun =
+                front.transactions().begin(GraphTransaction.Mode.READ_ONLY, createContext(TIMEOUT));
+        GraphTransaction transaction = simulation.await(begun);
+        assertThat(router.hasLeaderlessPartition()).isFalse();
+
+        if (isKilled) {
+            leader.crash();
+        } else {
+            leader.pause();
+        }
+        transaction.getReader().readVertices(ids, VertexQuery.WHOLE);
+        simulation.runUntil(router::hasLeaderlessPartition, Duration.ofMillis(250));
+        readFor(Duration.ofSeconds(5));
+
+        assertThat(router.hasLeaderlessPartition()).isFalse();
     }
 
     @ParameterizedTest
