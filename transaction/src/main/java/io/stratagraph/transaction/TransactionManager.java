@@ -122,6 +122,10 @@ public final class TransactionManager {
         return batcher;
     }
 
+    public boolean hasLeaderlessPartition() {
+        return view.getRouter().hasLeaderlessPartition();
+    }
+
     /** Returns a context for work that no client can cancel. */
     public RequestContext createContext(long deadlineNanos) {
         return createContext(WorkClass.SHORT_READ, deadlineNanos);

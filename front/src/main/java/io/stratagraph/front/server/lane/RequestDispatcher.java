@@ -94,7 +94,7 @@ public final class RequestDispatcher {
                 this, loop, new SessionTable(transactions, executor, memory, runtime::getEpochMillis), defaultTimeout);
         this.starvation = new StarvationDetector(loop.getNanos(), runtime.getLoop()::getCpuNanos);
         this.pauseDetector = new PauseDetector(loop);
-        this.requests = new RequestTable(loop, memory, this::recordDelay);
+        this.requests = new RequestTable(loop, memory, this::recordDelay, transactions::hasLeaderlessPartition);
     }
 
     /** Thread-safe. */
@@ -198,11 +198,12 @@ public final class RequestDispatcher {
         }
     }
 
-    private void recordDelay(long timerDelayNanos) {
+    private long recordDelay(long timerDelayNanos) {
         starvation.recordDelay(loop.getNanos(), timerDelayNanos);
         long laneDelayNanos = Math.max(timerDelayNanos, loop.getQueueDelayNanos(WorkClass.SHORT_READ));
-        admission.recordDelay(
-                loop.getNanos(), Math.max(laneDelayNanos, readLoad.getQueueDelayNanos()), getForegroundCount());
+        long delayNanos = Math.max(laneDelayNanos, readLoad.getQueueDelayNanos());
+        admission.recordDelay(loop.getNanos(), delayNanos, getForegroundCount());
+        return delayNanos;
     }
 
     private void runAlone(ClientConnection connection, Login login, RequestCompiler compiler, Responder responder) {

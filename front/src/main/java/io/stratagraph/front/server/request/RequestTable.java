@@ -10,7 +10,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The requests in progress on one lane. Confined to its loop.
@@ -24,8 +25,17 @@ public final class RequestTable {
     /** How long after its deadline a commit may still report a known outcome. */
     static final long COMMIT_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** A request that is this old, and has done little work, waits for a partition or its client. */
+    /** A request that has done little work, and is this much older than queues explain, waits for a partition or its client. */
     static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Replaces {@link #STALL_NANOS} while a partition has no leader, whose requests would otherwise fill the lane's limit. */
+    private static final long OUTAGE_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
+    /** A request passes about this many queues: that of its lane and one in storage, for each hop. */
+    private static final int QUEUES_PER_REQUEST = 8;
+
+    /** The queue delay that explains an age falls by this fraction of itself per tick, since a backlog moves between queues. */
+    private static final int DELAY_DECAY_DIVISOR = 16;
 
     /** Stalled requests fail while there is more than one long-running request per this much of the pool. */
     static final int POOL_BYTES_PER_STALLED_REQUEST = 32 << 10;
@@ -36,7 +46,8 @@ public final class RequestTable {
     private static final long MIN_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
     private final EventLoop loop;
-    private final LongConsumer delayListener;
+    private final LongUnaryOperator delayRecorder;
+    private final BooleanSupplier hasLeaderlessPartition;
     private final int maxStalledCount;
     private final List<ActiveRequest> requests = new ArrayList<>();
 
@@ -48,9 +59,15 @@ public final class RequestTable {
     /** The requests that are stalled or in the background class; at most {@code requests.size()}. */
     private int longRunningCount;
 
-    public RequestTable(EventLoop loop, MemoryPool pool, LongConsumer delayListener) {
+    /** The decaying maximum of the queue delay. */
+    private long queueDelayNanos;
+
+    /** {@code delayRecorder} takes the lateness of each tick, and returns the longest queue delay on the lane or in storage. */
+    public RequestTable(
+            EventLoop loop, MemoryPool pool, LongUnaryOperator delayRecorder, BooleanSupplier hasLeaderlessPartition) {
         this.loop = loop;
-        this.delayListener = delayListener;
+        this.delayRecorder = delayRecorder;
+        this.hasLeaderlessPartition = hasLeaderlessPartition;
         this.maxStalledCount =
                 Math.clamp(pool.getLimitBytes() / POOL_BYTES_PER_STALLED_REQUEST, 1, AdmissionControl.MAX_LIMIT);
     }
@@ -96,8 +113,10 @@ public final class RequestTable {
         long dueNanos = loop.getNanos() + TICK_NANOS;
         loop.schedule(TICK_NANOS, () -> {
             long nowNanos = loop.getNanos();
+            queueDelayNanos = Math.max(
+                    delayRecorder.applyAsLong(nowNanos - dueNanos),
+                    queueDelayNanos - queueDelayNanos / DELAY_DECAY_DIVISOR);
             checkRequests(nowNanos);
-            delayListener.accept(nowNanos - dueNanos);
             isTimerScheduled = false;
             scheduleTick();
         });
@@ -124,13 +143,20 @@ public final class RequestTable {
     }
 
     private void checkRequests(long nowNanos) {
-        for (ActiveRequest request : takeDueRequests(nowNanos)) {
+        List<ActiveRequest> due = takeDueRequests(nowNanos);
+        if (due.isEmpty()) {
+            return;
+        }
+        long stallNanos = (hasLeaderlessPartition.getAsBoolean() ? OUTAGE_STALL_NANOS : STALL_NANOS)
+                + QUEUES_PER_REQUEST * queueDelayNanos;
+        for (ActiveRequest request : due) {
             if (request.getOutcome().isDone()) {
                 continue;
             }
             RequestContext context = request.getContext();
             boolean isBackground = context.getWorkClass() == WorkClass.BACKGROUND;
-            boolean isStalled = !isBackground && nowNanos - request.getStartNanos() > STALL_NANOS;
+            long ageNanos = nowNanos - request.getStartNanos();
+            boolean isStalled = !isBackground && ageNanos > stallNanos;
             if (!request.isLongRunning && (isBackground || isStalled)) {
                 request.isLongRunning = true;
                 longRunningCount++;
@@ -145,7 +171,7 @@ public final class RequestTable {
                 }
             } else if (overdueNanos >= 0) {
                 context.cancel(request.createTimeoutError());
-            } else if (isStalled && longRunningCount > maxStalledCount) {
+            } else if (isStalled && ageNanos > STALL_NANOS && longRunningCount > maxStalledCount) {
                 context.cancel(StratagraphException.retryable(
                         "the request has waited over a second for storage or its client, and over %d others are long-running"
                                 .formatted(maxStalledCount)));

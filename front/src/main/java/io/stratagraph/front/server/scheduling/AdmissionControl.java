@@ -44,6 +44,12 @@ public final class AdmissionControl {
 
     private static final int COLD_BACKLOG_COUNT = 4_096;
 
+    /** A cold lane sheds like any other once its backlog would take longer than this at the rate at which requests end. */
+    private static final long MAX_COLD_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** Added to the ended requests in that rate, so that the class loading of the first moments does not determine it. */
+    private static final int COLD_CREDIT_COUNT = 128;
+
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int MIN_WINDOW_SAMPLE_COUNT = 3;
 
@@ -78,6 +84,13 @@ public final class AdmissionControl {
     private int sampleCount;
     private long minDelayNanos;
     private long delaySumNanos;
+    private boolean isCold = true;
+
+    /** When a cold lane's backlog began with a delay, and how many requests had ended by then. It lasts until few are in progress. */
+    private long backlogStartNanos;
+
+    private long backlogStartEndedCount;
+    private boolean hasBacklog;
 
     /** Counts a request that has passed all of its checks. */
     public void recordAdmission() {
@@ -104,7 +117,7 @@ public final class AdmissionControl {
 
     /** Records one sample of the queue delay, on the lane or in storage, at {@code requestCount} requests in progress. */
     public void recordDelay(long nowNanos, long measuredDelayNanos, int requestCount) {
-        boolean toleratesDelay = admittedCount < COLD_REQUEST_COUNT && requestCount <= COLD_BACKLOG_COUNT;
+        boolean toleratesDelay = isCold && canCatchUp(nowNanos, measuredDelayNanos, requestCount);
         long delayNanos = Math.max(
                 toleratesDelay ? 0 : measuredDelayNanos, requestCount > HIDDEN_QUEUE_COUNT ? SEVERE_DELAY_NANOS : 0);
         if (sampleCount++ == 0) {
@@ -132,16 +145,39 @@ public final class AdmissionControl {
             limit = (int) Math.min(MAX_LIMIT, limit * (1 + INCREASE_FRACTION));
             return;
         }
+        double excessFraction = 1 - (double) allowedDelayNanos / windowDelayNanos;
+        int minLimit = windowDelayNanos > SEVERE_DELAY_NANOS ? MIN_LIMIT : BACKLOG_COUNT;
+        long loweredCount = (long) (currentCount * (1 - MAX_DECREASE_FRACTION * excessFraction));
+        lowerLimit(nowNanos, Math.clamp(loweredCount, minLimit, MAX_LIMIT), windowDelayNanos, requestCount);
+    }
+
+    private void lowerLimit(long nowNanos, int newLimit, long delayNanos, int requestCount) {
         if (limit == MAX_LIMIT) {
             LOG.warn(
                     "Shedding load: queueDelayMillis={} with requestCount={}",
-                    TimeUnit.NANOSECONDS.toMillis(windowDelayNanos),
+                    TimeUnit.NANOSECONDS.toMillis(delayNanos),
                     requestCount);
         }
-        double excessFraction = 1 - (double) allowedDelayNanos / windowDelayNanos;
-        int minLimit = windowDelayNanos > SEVERE_DELAY_NANOS ? MIN_LIMIT : BACKLOG_COUNT;
-        limit = Math.clamp((long) (currentCount * (1 - MAX_DECREASE_FRACTION * excessFraction)), minLimit, MAX_LIMIT);
+        limit = newLimit;
         lastOverloadNanos = nowNanos;
+    }
+
+    /** Returns whether a cold lane may keep its backlog, and ends the cold phase if that takes too long. */
+    private boolean canCatchUp(long nowNanos, long delayNanos, int requestCount) {
+        long endedCount = admittedCount - requestCount;
+        if (!hasBacklog) {
+            backlogStartNanos = nowNanos;
+            backlogStartEndedCount = endedCount;
+        }
+        hasBacklog = requestCount >= MIN_LIMIT && (hasBacklog || delayNanos > targetDelayNanos);
+        boolean isTooSlow = delayNanos > targetDelayNanos
+                && (double) requestCount * (nowNanos - backlogStartNanos)
+                        > (double) (endedCount - backlogStartEndedCount + COLD_CREDIT_COUNT) * MAX_COLD_BACKLOG_NANOS;
+        if (isTooSlow) {
+            lowerLimit(nowNanos, Math.clamp(requestCount, MIN_LIMIT, limit), delayNanos, requestCount);
+        }
+        isCold = admittedCount < COLD_REQUEST_COUNT && !isTooSlow;
+        return isCold && requestCount <= COLD_BACKLOG_COUNT;
     }
 
     private void updateTargetDelay(long durationNanos) {

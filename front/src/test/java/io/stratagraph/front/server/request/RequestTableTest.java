@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RequestTableTest {
     private static final int MAX_STALLED_COUNT = 10;
@@ -21,7 +23,9 @@ class RequestTableTest {
     private final EventLoop loop = simulation.addNode("front").start().getLoop();
     private final MemoryPool pool =
             new MemoryPool((long) MAX_STALLED_COUNT * RequestTable.POOL_BYTES_PER_STALLED_REQUEST);
-    private final RequestTable table = new RequestTable(loop, pool, _ -> {});
+    private long queueDelayNanos;
+    private boolean hasLeaderlessPartition;
+    private final RequestTable table = new RequestTable(loop, pool, _ -> queueDelayNanos, () -> hasLeaderlessPartition);
 
     private ActiveRequest startRequest(long timeoutMillis) {
         ActiveRequest request = new ActiveRequest(pool, loop.getNanos(), timeoutMillis);
@@ -92,6 +96,33 @@ class RequestTableTest {
 
         assertThat(request.getOutcome().exceptionNow())
                 .hasMessage("RETRYABLE: the request did not finish within evaluationTimeout=50 ms");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsOldRequestsWhileQueuesExplainTheirAge(boolean isLeaderless) {
+        hasLeaderlessPartition = isLeaderless;
+        queueDelayNanos = Duration.ofMillis(500).toNanos();
+        IntStream.range(0, 100).forEach(_ -> startRequest(30_000));
+
+        simulation.runFor(Duration.ofSeconds(3));
+        assertThat(table.getForegroundCount()).isEqualTo(100);
+        queueDelayNanos = 0;
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(table.getForegroundCount()).isZero();
+    }
+
+    @Test
+    void leavesRequestsOutOfTheLoadEarlyInAnOutageWithoutFailingThem() {
+        hasLeaderlessPartition = true;
+        IntStream.range(0, 100).forEach(_ -> startRequest(30_000));
+
+        simulation.runFor(Duration.ofMillis(60));
+        assertThat(table.getForegroundCount()).isZero();
+        simulation.runFor(Duration.ofMillis(900));
+
+        assertThat(table.listRequests()).hasSize(100);
     }
 
     @Test

@@ -140,6 +140,22 @@ class AdmissionControlTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"2, 1", "3, 1", "10, 1", "6, 2"})
+    void boundsTheDelayOfAColdLaneThatCannotCatchUp(int offeredRate, int serviceRate) {
+        admission = new AdmissionControl();
+        long maxDelayNanos = 0;
+
+        for (int step = 0; step < 70; step++) {
+            runLoad(100, offeredRate, serviceRate, 10);
+            maxDelayNanos = Math.max(maxDelayNanos, getQueueDelayNanos());
+        }
+
+        assertThat(maxDelayNanos).isLessThan(3_000 * MILLISECOND);
+        assertThat(getQueueDelayNanos()).isLessThan(200 * MILLISECOND);
+        assertThat(completionCount).isGreaterThan(7_000L * serviceRate * 85 / 100);
+    }
+
+    @ParameterizedTest
     @CsvSource({"15, 10, 2", "15, 10, 100", "100, 10, 20", "40, 25, 100", "3, 2, 10"})
     void completesNearThePeakUnderOverloadAndRecovers(int offeredRate, int serviceRate, int networkMillis) {
         runLoad(20_000, offeredRate, serviceRate, networkMillis);
