@@ -63,6 +63,18 @@ final class LeaderPlanner {
         }
     }
 
+    /** Makes only the transfers that even out two nodes by themselves. While replicas move, later moves would undo most chains. */
+    void balanceCountsDirectly() {
+        for (String source : setsByLeader.keySet()) {
+            for (Transfer transfer : listTransfers(source)) {
+                if (transfer.set().getPreferredLeader().equals(source)
+                        && countLeaderships(transfer.target()) + 2 <= countLeaderships(source)) {
+                    applyTransfer(transfer);
+                }
+            }
+        }
+    }
+
     /** Makes the one transfer or exchange that most relieves the busiest node. */
     void balanceLoad(IntToDoubleFunction requestRates) {
         String source = setsByLeader.keySet().stream()

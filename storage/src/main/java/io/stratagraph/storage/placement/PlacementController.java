@@ -42,6 +42,9 @@ public final class PlacementController {
     /** An index replica that is further behind does not yet replace another. */
     private static final long MAX_SETTLED_INDEX_LAG = 100_000;
 
+    /** Longer than a storage node's warm-up, which continues after the node is ready. */
+    private static final long MAX_START_MILLIS = Duration.ofMinutes(5).toMillis();
+
     private static final Logger LOG = LoggerFactory.getLogger(PlacementController.class);
 
     /** {@code upTick <= tick}: since then, the node has not been down. */
@@ -54,6 +57,9 @@ public final class PlacementController {
 
     /** The last tick in which at least half of a node's observers reached it. */
     private final Map<String, Long> reachedTicks = new HashMap<>();
+
+    /** The last tick in which a node had opened no partition yet, for the nodes that have led none since. */
+    private final Map<String, Long> startTicks = new HashMap<>();
 
     private Set<String> failedNodes = Set.of();
 
@@ -75,6 +81,15 @@ public final class PlacementController {
         ReceivedHeartbeat previous = heartbeats.get(heartbeat.node().name());
         long upTick = previous != null && createReport(heartbeat.node()).isUp() ? previous.upTick() : tickCount;
         heartbeats.put(heartbeat.node().name(), new ReceivedHeartbeat(heartbeat, tickCount, upTick));
+        NodeStatus status = heartbeat.status();
+        if (status.replicas().stream().anyMatch(NodeStatus.Replica::leader)) {
+            startTicks.remove(heartbeat.node().name());
+        } else if (status.problems().isEmpty()
+                && status.replicas().stream()
+                        .allMatch(replica -> replica.partition() == ClusterMap.METADATA_PARTITION)) {
+            // A stalled loop reports no replica either, but a problem.
+            startTicks.put(heartbeat.node().name(), tickCount);
+        }
     }
 
     /** Returns the status in the last heartbeat of {@code nodeName}, however old, or null. */
@@ -103,7 +118,9 @@ public final class PlacementController {
                 .filter(report -> report.node().role() == NodeRole.STORAGE)
                 .toList());
         links.forEach((name, observed) -> recordReachability(name, observed.values()));
-        List<String> slowNodes = slowNodeDetector.updateSlowNodes(map, collectSamples(reports, links));
+        Map<String, SlowNodeDetector.Sample> samples = collectSamples(reports, links);
+        samples.keySet().removeIf(name -> isStarting(name) && !map.slowNodes().contains(name));
+        List<String> slowNodes = slowNodeDetector.updateSlowNodes(map, samples);
         if (!slowNodes.equals(map.slowNodes())) {
             return map.withSlowNodes(slowNodes);
         }
@@ -125,6 +142,12 @@ public final class PlacementController {
         ClusterMap next = PlacementPlanner.planNextMap(map, health, rates);
         idleHealth = next.equals(map) ? health : null;
         return idleHealth == null ? next : map;
+    }
+
+    /** A node is slow while it warms up and catches up. It takes no leadership then, and a mark would only delay its first. */
+    private boolean isStarting(String nodeName) {
+        Long startTick = startTicks.get(nodeName);
+        return startTick != null && getMillisSince(startTick) < MAX_START_MILLIS;
     }
 
     private long getMillisSince(long tick) {

@@ -57,21 +57,31 @@ final class PlacementPlanner {
     private List<PartitionPlacement> planPartitions(@Nullable IntToDoubleFunction requestRates) {
         List<ReplicaSet> sets =
                 map.partitions().stream().map(this::editPartition).toList();
+        if (map.partitions().stream()
+                .anyMatch(placement -> !placement.retiring().isEmpty())) {
+            // This precedes the next moves, which may take the partitions whose last move has just ended.
+            createLeaderPlanner(sets, new ReplicaPlanner(map, health, NodeRole.STORAGE, sets))
+                    .balanceCountsDirectly();
+        }
         ReplicaPlanner replicas = planReplicas(NodeRole.STORAGE, sets, map.replicaCount());
         if (sets.stream().noneMatch(set -> set.isMoving() && set.isChangeable)) {
-            boolean countsVoters =
-                    ClusterShape.hasFewerLeadersOnVoters(Decommission.countRemainingNodes(map, NodeRole.STORAGE));
-            LeaderPlanner leaders = new LeaderPlanner(
-                    sets,
-                    replicas.getCandidates(),
-                    replicas::mustVacate,
-                    countsVoters ? map.metadata().listTargets() : List.of());
+            LeaderPlanner leaders = createLeaderPlanner(sets, replicas);
             leaders.balanceCounts();
             if (requestRates != null) {
                 leaders.balanceLoad(requestRates);
             }
         }
         return sets.stream().map(this::toPartitionPlacement).toList();
+    }
+
+    private LeaderPlanner createLeaderPlanner(List<ReplicaSet> sets, ReplicaPlanner replicas) {
+        boolean countsVoters =
+                ClusterShape.hasFewerLeadersOnVoters(Decommission.countRemainingNodes(map, NodeRole.STORAGE));
+        return new LeaderPlanner(
+                sets,
+                replicas.getCandidates(),
+                replicas::mustVacate,
+                countsVoters ? map.metadata().listTargets() : List.of());
     }
 
     private List<ShardPlacement> planShards() {

@@ -23,6 +23,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PlacementPlannerTest {
     private static final NodeAddress ADDRESS = new NodeAddress("node", 1);
@@ -95,6 +97,32 @@ class PlacementPlannerTest {
                                 .map(name -> map.findNode(name).zone())
                                 .distinct())
                         .hasSize(3));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 3", "6, 1", "12, 12", "60, 6"})
+    void addedNodesLeadAsSoonAsTheirFirstReplicasHaveMoved(int nodeCount, int addedCount) {
+        ClusterMap before = createMap(nodeCount, 2, 1);
+        ClusterMap map = addNodes(before, NodeRole.STORAGE, addedCount, 1);
+        int transferCount = 0;
+        for (int round = 1; round <= 20; round++) {
+            ClusterMap next = PlacementPlanner.planNextMap(map, createHealth(map), null);
+            List<String> oldLeaders = listLeaders(map);
+            List<String> leaders = listLeaders(next);
+            transferCount += (int) IntStream.range(0, leaders.size())
+                    .filter(index -> !leaders.get(index).equals(oldLeaders.get(index)))
+                    .count();
+            if (round == 2) {
+                assertThat(leaders.stream()
+                                .filter(name -> before.findNode(name) == null)
+                                .distinct()
+                                .count())
+                        .isGreaterThanOrEqualTo(Math.ceilDiv(addedCount, 2));
+            }
+            map = next;
+        }
+        PlacementAssertions.assertLeadersBalanced(map);
+        assertThat(transferCount).isLessThanOrEqualTo(2 * addedCount);
     }
 
     @Test
