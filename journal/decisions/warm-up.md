@@ -67,3 +67,12 @@ a new cluster has no clients yet and would stay cold.
 | The same, for long enough | The same, which lost 0.9 cores | 0 | 18 s, at up to 41 ms. The worst second had 66 ms |
 
 In the last run, p99 was about 14 ms once only index nodes restarted. Whether the warm-up's use of shared cores and the shared disk causes the difference was not established.
+
+## Compiler options of front servers, and a warm-up that is cut off
+
+Front servers now have the compiler options of storage nodes. From a cold start, the compilers of a front server used 36 and 44 CPU seconds instead of 62 and 82, and a warm lane
+0.264 cores instead of 0.266. They did not shorten the warm-up, three quarters of which is outside the compilers. Index nodes were not measured, and keep the defaults.
+
+Seven nodes that started together on a starved host ran 8 to 14 requests in their 40 s, logged `Warmed up` and reported ready. A warm-up that fails, or reaches its limit with
+fewer requests than it needs, now logs a warning, sets a metric and appears in `cluster status` for ten minutes. The node is still ready: a cluster of cold nodes is better than none,
+and a cold lane now [sheds load](../bugs/front/restarted-front-server-sheds-no-load.md).

@@ -65,6 +65,7 @@ public final class FrontServer implements AutoCloseable {
     private final PeerMonitor peerMonitor;
     private volatile boolean listening;
     private volatile boolean isWarm;
+    private volatile List<String> startProblems = List.of();
     /** Whether the server takes clients before it is warm, because no other one is ready. */
     private volatile boolean isNeeded;
 
@@ -165,7 +166,13 @@ public final class FrontServer implements AutoCloseable {
                 .execute(() -> reportingLane
                         .view()
                         .start(() -> new NodeStatus(
-                                isReady() && isWarm, List.of(), 0, List.of(), 0, 0, peerMonitor.getFailingLinks())));
+                                isReady() && isWarm,
+                                List.of(),
+                                0,
+                                startProblems,
+                                0,
+                                0,
+                                peerMonitor.getFailingLinks())));
         reportingLane.runtime().getLoop().execute(reportingLane.upgrader()::start);
         reportingLane.runtime().getLoop().execute(reportingLane.sweeper()::start);
         NettyLoop loop = reportingLane.runtime().getLoop();
@@ -181,6 +188,11 @@ public final class FrontServer implements AutoCloseable {
         }
         server.start();
         listening = true;
+    }
+
+    /** Sets sentences about the start of the process for {@code cluster status}. Thread-safe. */
+    public void setStartProblems(List<String> startProblems) {
+        this.startProblems = startProblems;
     }
 
     /** Completes {@code needed} if no other front server is ready, since slow responses are then better than none. */

@@ -56,6 +56,7 @@ public final class IndexNode implements AutoCloseable {
     private @Nullable Cancellable residencyTimer;
     private volatile boolean ready;
     private volatile boolean isWarm = true;
+    private volatile List<String> startProblems = List.of();
     private boolean closed;
 
     public IndexNode(NodeRuntime runtime, NodeConfig config) {
@@ -107,6 +108,11 @@ public final class IndexNode implements AutoCloseable {
     /** A node that is not warm serves, but is not ready. Thread-safe. */
     public void setWarm(boolean isWarm) {
         this.isWarm = isWarm;
+    }
+
+    /** Sets sentences about the start of the process for {@code cluster status}. Thread-safe. */
+    public void setStartProblems(List<String> startProblems) {
+        this.startProblems = startProblems;
     }
 
     /** Returns the reason why {@code /health} must fail, if there is one. */
@@ -240,7 +246,7 @@ public final class IndexNode implements AutoCloseable {
     }
 
     private NodeStatus getStatus() {
-        List<String> problems = new ArrayList<>();
+        List<String> problems = new ArrayList<>(startProblems);
         diskProbe.findStall().ifPresent(problems::add);
         diskProbe.startIfIdle();
         long lag = 0;

@@ -23,8 +23,8 @@ public final class JvmOptions {
     private static final long MAX_YOUNG_MEBIBYTES = 1024;
     private static final Path HUGE_PAGE_SETTING = Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
 
-    /** Less inlining and fewer loop optimizations halve a storage node's compile time; see journal/decisions/storage-cpu.md. */
-    private static final List<String> STORAGE_COMPILER_OPTIONS = List.of(
+    /** Less inlining and fewer loop optimizations about halve the compile time; see journal/decisions/storage-cpu.md and warm-up.md. */
+    private static final List<String> COMPILER_OPTIONS = List.of(
             "-XX:InlineSmallCode=1000",
             "-XX:MaxInlineLevel=9",
             "-XX:FreqInlineSize=150",
@@ -69,8 +69,8 @@ public final class JvmOptions {
             // A front server fails only the query that exhausted the heap.
             options.add("-XX:+ExitOnOutOfMemoryError");
         }
-        if (role == NodeRole.STORAGE) {
-            options.addAll(STORAGE_COMPILER_OPTIONS);
+        if (role != NodeRole.INDEX) {
+            options.addAll(COMPILER_OPTIONS);
         }
         if (findLast(overrides, "-XX:\\+Use(Serial|Parallel|Z|Shenandoah)GC").isEmpty()) {
             options.addAll(createCollectorOptions(role, overrides));

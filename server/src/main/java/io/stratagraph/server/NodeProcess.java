@@ -1,5 +1,6 @@
 package io.stratagraph.server;
 
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.stratagraph.front.FrontServer;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +34,9 @@ import org.slf4j.LoggerFactory;
 /** Assembles the node of this process on the real runtime. */
 final class NodeProcess {
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+
+    /** For this long, {@code cluster status} reports an incomplete warm-up. Clients' requests then have warmed a busy node. */
+    private static final long WARM_UP_NOTICE_MINUTES = 10;
 
     private final ProcessRuntime process;
     private final NodeConfig config;
@@ -70,7 +75,7 @@ final class NodeProcess {
                         .join();
         FrontServer server = new FrontServer(lanes, config, options, cache);
         process.startAdminServer(getAdminAddress(), server::fetchHealthProblem);
-        CompletableFuture<Void> warmedUp = startWarmUp(null);
+        CompletableFuture<Void> warmedUp = startWarmUp(null, server::setStartProblems);
         server.start(CompletableFuture.anyOf(warmedUp, process.getFailure()));
         finishStart(lanes.getFirst(), server::close);
     }
@@ -87,7 +92,7 @@ final class NodeProcess {
         node.setWarm(false);
         node.setCompiling(true);
         listen(runtime, node::start);
-        CompletableFuture<Void> warmedUp = startWarmUp(dataDirectory);
+        CompletableFuture<Void> warmedUp = startWarmUp(dataDirectory, node::setStartProblems);
         warmedUp.thenRun(() -> node.setCompiling(false));
         warmedUp.copy()
                 .completeOnTimeout(null, warmUp.getMaxDuration().toNanos(), TimeUnit.NANOSECONDS)
@@ -103,7 +108,7 @@ final class NodeProcess {
         IndexNode node = runtime.callAndWait(() -> new IndexNode(runtime, config));
         node.setWarm(false);
         listen(runtime, node::start);
-        startWarmUp(dataDirectory).thenRun(() -> node.setWarm(true));
+        startWarmUp(dataDirectory, node::setStartProblems).thenRun(() -> node.setWarm(true));
         finishStart(runtime, node::findHealthProblem, () -> runOnLoop(runtime, node::close));
     }
 
@@ -121,10 +126,19 @@ final class NodeProcess {
         return process.createRuntime(config.node().role().toString(), dataDirectory, loopCount);
     }
 
-    private CompletableFuture<Void> startWarmUp(@Nullable Path dataDirectory) {
+    private CompletableFuture<Void> startWarmUp(@Nullable Path dataDirectory, Consumer<List<String>> problemSetter) {
         CompletableFuture<Void> completion = warmUp.start(dataDirectory, this::countClientRequests);
         Runtime.getRuntime().addShutdownHook(new Thread(warmUp::cancel));
-        return completion;
+        Gauge.builder(
+                        "stratagraph.warmup.incomplete",
+                        () -> warmUp.findProblem().isPresent() ? 1 : 0)
+                .description("1 if the warm-up of this process failed or was cut off by its time limit, and else 0")
+                .register(process.getMeterRegistry());
+        return completion.thenRun(() -> warmUp.findProblem().ifPresent(problem -> {
+            problemSetter.accept(List.of(problem));
+            CompletableFuture.delayedExecutor(WARM_UP_NOTICE_MINUTES, TimeUnit.MINUTES)
+                    .execute(() -> problemSetter.accept(List.of()));
+        }));
     }
 
     private long countClientRequests() {

@@ -17,6 +17,11 @@ class JvmOptionsTest {
     }
 
     @Test
+    void limitsInliningOnFrontServers() throws Exception {
+        assertThat(readEffectiveFlags(NodeRole.FRONT)).contains("-XX:MaxInlineLevel=9");
+    }
+
+    @Test
     void keepsTheCollectorThatTheOperatorSelects() throws Exception {
         assertThat(readEffectiveFlags(NodeRole.STORAGE, "-Xmx128m", "-XX:+UseParallelGC"))
                 .contains("-XX:+UseParallelGC")

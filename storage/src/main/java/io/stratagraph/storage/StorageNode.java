@@ -62,6 +62,7 @@ public final class StorageNode implements AutoCloseable {
     private boolean isClosed;
     private volatile boolean isWarm = true;
     private volatile boolean isCompiling;
+    private volatile List<String> startProblems = List.of();
 
     /** As of the last heartbeat. */
     private volatile boolean isReady;
@@ -146,6 +147,11 @@ public final class StorageNode implements AutoCloseable {
     /** While {@code isCompiling}, the node may be ready and win elections, but no placement transfers a leadership to it. Thread-safe. */
     public void setCompiling(boolean isCompiling) {
         this.isCompiling = isCompiling;
+    }
+
+    /** Sets sentences about the start of the process for {@code cluster status}. Thread-safe. */
+    public void setStartProblems(List<String> startProblems) {
+        this.startProblems = startProblems;
     }
 
     /** Gives this node's leaderships to other replicas, so that a {@link #close} that follows interrupts nothing. */
@@ -280,7 +286,11 @@ public final class StorageNode implements AutoCloseable {
                 isReady,
                 replicas,
                 0,
-                Stream.concat(metadata.findProblem().stream(), parts.stream().flatMap(part -> part.problems().stream()))
+                Stream.of(
+                                metadata.findProblem().stream(),
+                                parts.stream().flatMap(part -> part.problems().stream()),
+                                startProblems.stream())
+                        .flatMap(problems -> problems)
                         .distinct()
                         .toList(),
                 parts.stream().mapToLong(NodeStatus::syncMillis).max().orElse(0),

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -51,6 +52,7 @@ public final class WarmUp {
     private final Duration maxDuration;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private volatile boolean isCancelled;
+    private volatile @Nullable String problem;
     private LongSupplier clientRequestCounter = () -> 0;
 
     public WarmUp(NodeRole role, Duration maxDuration) {
@@ -88,6 +90,11 @@ public final class WarmUp {
         return maxDuration;
     }
 
+    /** Returns a sentence for the operator if the warm-up has failed or reached its time limit with too few requests. Thread-safe. */
+    public Optional<String> findProblem() {
+        return Optional.ofNullable(problem);
+    }
+
     /** Ends a started warm-up, and returns when its files are deleted. */
     public void cancel() {
         isCancelled = true;
@@ -100,12 +107,24 @@ public final class WarmUp {
         try {
             long requestCount =
                     runInDirectory(dataDirectory, startNanos + getRunLimit().toNanos());
+            int expectedCount = role == NodeRole.INDEX ? INDEX_REQUEST_COUNT : MIN_REQUEST_COUNT;
+            if (requestCount < expectedCount && isNeeded()) {
+                problem =
+                        "Its warm-up was cut off after %d s, at %d of %d requests, so its first requests are slow. Raise the load gradually, and give it more processor time or a higher --warm-up for its next start."
+                                .formatted(getRunLimit().toSeconds(), requestCount, expectedCount);
+                LOG.warn(
+                        "The warm-up was cut off at maxSeconds={} with requestCount={} of expectedCount={}, so the first requests will be slow",
+                        getRunLimit().toSeconds(),
+                        requestCount,
+                        expectedCount);
+            }
             LOG.info(
                     "Warmed up with requestCount={} and clientRequestCount={} in durationMillis={}",
                     requestCount,
                     clientRequestCounter.getAsLong(),
                     TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
         } catch (Exception e) {
+            problem = "Its warm-up failed, so its first requests are slow. Raise the load gradually, and see its log.";
             LOG.warn("The warm-up failed, so the first requests will be slow", e);
         } finally {
             completion.complete(null);
@@ -149,9 +168,11 @@ public final class WarmUp {
     }
 
     private boolean isActive(long deadlineNanos) {
-        return !isCancelled
-                && System.nanoTime() - deadlineNanos < 0
-                && clientRequestCounter.getAsLong() < MAX_CLIENT_REQUEST_COUNT;
+        return isNeeded() && System.nanoTime() - deadlineNanos < 0;
+    }
+
+    private boolean isNeeded() {
+        return !isCancelled && clientRequestCounter.getAsLong() < MAX_CLIENT_REQUEST_COUNT;
     }
 
     /** A process that was killed during its warm-up has left files. */

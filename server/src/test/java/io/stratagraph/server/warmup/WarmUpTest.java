@@ -32,11 +32,21 @@ class WarmUpTest {
 
     @Test
     void endsOnceClientsLoadTheNode() {
-        CompletableFuture<Void> completion =
-                new WarmUp(NodeRole.STORAGE, Duration.ofMinutes(5)).start(directory, () -> 5_000);
+        WarmUp warmUp = new WarmUp(NodeRole.STORAGE, Duration.ofMinutes(5));
+        CompletableFuture<Void> completion = warmUp.start(directory, () -> 5_000);
 
         assertThat(completion).succeedsWithin(Duration.ofSeconds(15));
         assertThat(directory).isEmptyDirectory();
+        assertThat(warmUp.findProblem()).isEmpty();
+    }
+
+    @Test
+    void reportsThatItsTimeLimitCutItOff() {
+        WarmUp warmUp = new WarmUp(NodeRole.FRONT, Duration.ofNanos(1));
+
+        warmUp.start(directory, () -> 0).join();
+
+        assertThat(warmUp.findProblem()).get().asString().contains("cut off", "at 0 of 80000 requests");
     }
 
     @Test
