@@ -113,6 +113,7 @@ final class CapacityCommand implements Callable<Integer> {
         validateOptions();
         CapacityBenchmark.Settings settings = new CapacityBenchmark.Settings(
                 edgeCount,
+                generator.getWritePercent(),
                 startRate > 0
                         ? startRate
                         : Math.min(MAX_DEFAULT_START_RATE, START_RATE_PER_CORE * clusterOptions.getServerCoreCount()),

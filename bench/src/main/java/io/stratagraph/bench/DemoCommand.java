@@ -127,6 +127,7 @@ final class DemoCommand implements Callable<Integer> {
                 false,
                 StartKeys.ZIPF,
                 0,
+                0,
                 0);
         ClusterMonitor monitor = new ClusterMonitor(new AdminClient(endpoints.getFirst()));
         try (Benchmark benchmark = new Benchmark(settings, monitor, line -> printLine("   " + line))) {

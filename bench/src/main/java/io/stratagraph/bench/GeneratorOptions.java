@@ -30,6 +30,12 @@ final class GeneratorOptions {
     private int hotKeyPercent;
 
     @Option(
+            names = "--write-percent",
+            paramLabel = "PERCENT",
+            description = "The share of writes; 0 is the standard 15 of 59.")
+    private int writePercent;
+
+    @Option(
             names = "--latency-limit-ms",
             paramLabel = "MS",
             description = "One p99 limit in place of 20 for reads and 30 for writes.")
@@ -66,6 +72,10 @@ final class GeneratorOptions {
         return latencyLimitMillis == null ? category.getLatencyLimitMillis() : latencyLimitMillis;
     }
 
+    int getWritePercent() {
+        return writePercent;
+    }
+
     int getFinalCheckCount() {
         return finalCheckCount;
     }
@@ -73,6 +83,7 @@ final class GeneratorOptions {
     /** Reports an option outside its range as a usage error. */
     void validateRanges() {
         requireWithin(command, "--hot-key-percent", hotKeyPercent, 0, 100);
+        requireWithin(command, "--write-percent", writePercent, 0, 100);
         requireWithin(command, "--threads", threadCount, 0, 1024);
         requireWithin(command, "--connections", connectionsPerEndpoint, 1, 1024);
         requireWithin(command, "--timeout-ms", timeoutMillis, 1, 120_000);
@@ -109,6 +120,7 @@ final class GeneratorOptions {
                 recordsWindows,
                 startKeys,
                 hotKeyPercent,
+                writePercent,
                 expiredBeforeMillis);
     }
 }

@@ -45,6 +45,7 @@ public final class CapacityBenchmark {
      */
     public record Settings(
             long edgeCount,
+            int writePercent,
             int startRate,
             int warmUpSeconds,
             int finalCheckCount,
@@ -123,8 +124,9 @@ public final class CapacityBenchmark {
 
     private Trial runTrial(Phase phase, RunPlan plan) throws IOException, InterruptedException {
         RunResult result = runner.runTrial(plan);
-        double writesPerEdge =
-                Schedule.WRITE_SHARE * (sentOperationCount + plan.getOperationCount() / 2.0) / settings.edgeCount();
+        double writesPerEdge = Schedule.getWriteShare(settings.writePercent())
+                * (sentOperationCount + plan.getOperationCount() / 2.0)
+                / settings.edgeCount();
         sentOperationCount += plan.getOperationCount();
         boolean isDisturbed = result.usage().host().stolenPercent() > settings.maxStolenPercent()
                 || !result.usage().unmeasuredProcesses().isEmpty();

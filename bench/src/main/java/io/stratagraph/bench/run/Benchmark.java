@@ -93,7 +93,8 @@ public final class Benchmark implements AutoCloseable {
                 plan.rate(),
                 plan.getOperationCount(),
                 settings.generatorCount(),
-                settings.hotKeyPercent()));
+                settings.hotKeyPercent(),
+                settings.writePercent()));
         ResourceUsage usage = sendTraffic(plan, writes, measurements, onMeasurementStart);
         AnswerChecker checker =
                 new AnswerChecker(generatedIndexes, history.collectOutcomes(writes), settings.expiredBeforeMillis());

@@ -7,10 +7,12 @@ import io.stratagraph.bench.run.BenchmarkRecords.Kind;
 import io.stratagraph.bench.traffic.Schedule;
 import io.stratagraph.bench.traffic.WriteLog;
 import io.stratagraph.model.CommandException;
+import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.typed.Codecs;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +48,9 @@ final class RunHistory {
         this.dataset = dataset;
         this.generatorIndex = generatorIndex;
         for (byte[] bytes; (bytes = records.read(Kind.SCHEDULE, schedules.size(), 0)) != null; ) {
-            Schedule schedule = SCHEDULE_CODEC.fromBytes(bytes);
+            // A schedule of release 0.3.0 ends before writePercent, which is then 0.
+            Schedule schedule =
+                    SCHEDULE_CODEC.decode(new ByteReader(Arrays.copyOf(bytes, bytes.length + Integer.BYTES)));
             for (int index = 0; index < schedule.generatorCount(); index++) {
                 byte[] outcomes = records.read(Kind.OUTCOMES, schedules.size(), index);
                 if (outcomes != null) {

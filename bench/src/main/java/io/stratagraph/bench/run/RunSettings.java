@@ -27,6 +27,7 @@ public record RunSettings(
         boolean recordsWindows,
         StartKeys startKeys,
         int hotKeyPercent,
+        int writePercent,
         long expiredBeforeMillis) {
     public static final int MAX_GENERATOR_COUNT = BenchmarkRecords.MAX_GENERATOR_COUNT;
 
@@ -48,6 +49,7 @@ public record RunSettings(
                 0,
                 false,
                 startKeys,
+                0,
                 0,
                 0);
     }

@@ -3,13 +3,14 @@ package io.stratagraph.bench.traffic;
 import java.util.function.IntConsumer;
 
 /**
- * The traffic of one run, for all generator processes together. Operations are evenly spaced, 15 of every 59 are
+ * The traffic of one run, for all generator processes together. Operations are evenly spaced, a fixed share of them are
  * writes, and generator {@code operationIndex % generatorCount} sends each. Writes are numbered consecutively across
  * all runs on a graph, so the schedules alone determine every write that was ever sent.
  *
  * @param startMicros the intended send time of operation 0, in microseconds since the Unix epoch
  * @param rate operations per second
  * @param hotKeyPercent the share of the keys that are the most frequent one of their kind, besides its share of the others
+ * @param writePercent the share of writes, or 0 for the standard 15 of every 59 operations
  */
 public record Schedule(
         long seed,
@@ -18,7 +19,8 @@ public record Schedule(
         int rate,
         long operationCount,
         int generatorCount,
-        int hotKeyPercent) {
+        int hotKeyPercent,
+        int writePercent) {
     /** The clock difference between generator machines that the checks allow for. */
     private static final long MAX_CLOCK_SKEW_MICROS = 1_000_000;
 
@@ -26,14 +28,25 @@ public record Schedule(
     private static final long OPERATIONS_PER_CYCLE = 59;
     private static final long MICROS_PER_SECOND = 1_000_000;
 
-    public static final double WRITE_SHARE = (double) WRITES_PER_CYCLE / OPERATIONS_PER_CYCLE;
-
     public Schedule(long seed, int firstWrite, long startMicros, int rate, long operationCount, int generatorCount) {
-        this(seed, firstWrite, startMicros, rate, operationCount, generatorCount, 0);
+        this(seed, firstWrite, startMicros, rate, operationCount, generatorCount, 0, 0);
     }
 
     public Schedule withStartMicros(long micros) {
-        return new Schedule(seed, firstWrite, micros, rate, operationCount, generatorCount, hotKeyPercent);
+        return new Schedule(
+                seed, firstWrite, micros, rate, operationCount, generatorCount, hotKeyPercent, writePercent);
+    }
+
+    public static double getWriteShare(int writePercent) {
+        return (double) getWritesPerCycle(writePercent) / getOperationsPerCycle(writePercent);
+    }
+
+    private static long getWritesPerCycle(int writePercent) {
+        return writePercent == 0 ? WRITES_PER_CYCLE : writePercent;
+    }
+
+    private static long getOperationsPerCycle(int writePercent) {
+        return writePercent == 0 ? OPERATIONS_PER_CYCLE : 100;
     }
 
     /** Returns the quantile of a key for {@code randomValue}, which is uniform in [0, 1). */
@@ -52,7 +65,8 @@ public record Schedule(
 
     /** Returns the number of the first write at or after {@code operationIndex}. */
     public int getNextWrite(long operationIndex) {
-        return Math.toIntExact(firstWrite + operationIndex * WRITES_PER_CYCLE / OPERATIONS_PER_CYCLE);
+        return Math.toIntExact(
+                firstWrite + operationIndex * getWritesPerCycle(writePercent) / getOperationsPerCycle(writePercent));
     }
 
     /** Returns the number of the first write of the next run. */
@@ -84,6 +98,9 @@ public record Schedule(
     }
 
     private long getOperationIndex(int write) {
-        return Math.ceilDiv((write - firstWrite + 1L) * OPERATIONS_PER_CYCLE, WRITES_PER_CYCLE) - 1;
+        return Math.ceilDiv(
+                        (write - firstWrite + 1L) * getOperationsPerCycle(writePercent),
+                        getWritesPerCycle(writePercent))
+                - 1;
     }
 }

@@ -105,7 +105,7 @@ class CapacityBenchmarkTest {
 
     private static CapacityBenchmark createBenchmark(CapacityBenchmark.TrialRunner runner) {
         return new CapacityBenchmark(
-                new CapacityBenchmark.Settings(1000, 20_000, 0, 7, 2, Category::getLatencyLimitMillis),
+                new CapacityBenchmark.Settings(1000, 0, 20_000, 0, 7, 2, Category::getLatencyLimitMillis),
                 runner,
                 _ -> {});
     }

@@ -40,6 +40,21 @@ class ScheduleTest {
                 .isEqualTo(IntStream.range(7, 1507).boxed().toList());
     }
 
+    @Property(tries = 100, seed = "1")
+    void hasTheRequestedShareOfWrites(@ForAll @IntRange(min = 1, max = 100) int writePercent) {
+        Schedule schedule = new Schedule(1, 7, 0, 1000, 500, 1, 0, writePercent);
+        long[] writeMicros = IntStream.range(0, 500)
+                .filter(schedule::isWrite)
+                .mapToLong(schedule::getSendMicros)
+                .toArray();
+
+        assertThat(writeMicros)
+                .hasSize(5 * writePercent)
+                .containsExactly(IntStream.range(7, schedule.getEndWrite())
+                        .mapToLong(schedule::getWriteMicros)
+                        .toArray());
+    }
+
     @Test
     void trafficHasTheSpecifiedMix() {
         Dataset dataset = new Dataset(new DatasetSpec(10_000, 1, IdFormat.INTEGER));
