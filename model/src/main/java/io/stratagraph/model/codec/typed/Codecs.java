@@ -8,7 +8,6 @@ import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +49,14 @@ public final class Codecs {
             Map.entry(long[].class, Codec.of(Codecs::writeLongArray, Codecs::readLongArray)),
             Map.entry(Object.class, ValueCodec.INSTANCE));
 
+    /** A type has one generated class, which is compiled once however many messages contain the type. */
+    private static final ClassValue<Codec<?>> DERIVED = new ClassValue<>() {
+        @Override
+        protected Codec<?> computeValue(Class<?> type) {
+            return deriveCodec(type);
+        }
+    };
+
     private Codecs() {}
 
     @SuppressWarnings("unchecked")
@@ -58,7 +65,7 @@ public final class Codecs {
         if (codec == null) {
             codec = findDeclaredCodec(type);
         }
-        return codec == null ? deriveCodec(type) : (Codec<T>) codec;
+        return (Codec<T>) (codec == null ? DERIVED.get(type) : codec);
     }
 
     public static <T> Codec<List<T>> forList(Codec<T> elementCodec) {
@@ -121,7 +128,7 @@ public final class Codecs {
 
     private static <T> Codec<T> deriveCodec(Class<T> type) {
         if (type.isRecord()) {
-            return new RecordCodec<>(type);
+            return RecordCodecs.generateCodec(type);
         }
         if (type.isEnum()) {
             List<T> constants = List.of(type.getEnumConstants());
@@ -130,35 +137,21 @@ public final class Codecs {
                     reader -> readTagged(reader, constants, type));
         }
         if (type.isSealed()) {
-            return deriveSealed(type);
+            return SealedCodecs.generateCodec(type);
         }
         throw new IllegalArgumentException("Cannot derive a codec for type=" + type.getName());
-    }
-
-    @SuppressWarnings("unchecked")
-    private static <T> Codec<T> deriveSealed(Class<T> type) {
-        Class<?>[] subtypes = type.getPermittedSubclasses();
-        List<Codec<T>> codecs = Arrays.stream(subtypes)
-                .map(subtype -> (Codec<T>) forType(subtype))
-                .toList();
-        return Codec.of(
-                (writer, value) -> {
-                    int tag = 0;
-                    while (!subtypes[tag].isInstance(value)) {
-                        tag++;
-                    }
-                    writer.writeByte(tag);
-                    codecs.get(tag).encode(writer, value);
-                },
-                reader -> readTagged(reader, codecs, type).decode(reader));
     }
 
     private static <T> T readTagged(ByteReader reader, List<T> choices, Class<?> type) {
         int tag = reader.readByte();
         if (tag >= choices.size()) {
-            throw new MalformedDataException("Unknown tag=%d for type=%s".formatted(tag, type.getSimpleName()));
+            throw createTagError(tag, type);
         }
         return choices.get(tag);
+    }
+
+    static MalformedDataException createTagError(int tag, Class<?> type) {
+        return new MalformedDataException("Unknown tag=%d for type=%s".formatted(tag, type.getSimpleName()));
     }
 
     private static void writeLongArray(ByteWriter writer, long[] values) {

@@ -29,10 +29,55 @@ import net.jqwik.api.Combinators;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class CodecsTest {
     private static final Codec<Mutation> MUTATION_CODEC = Codecs.forType(Mutation.class);
+
+    private sealed interface Shape permits Point, Box {}
+
+    private record Point() implements Shape {}
+
+    private record Box(
+            boolean isOpen,
+            int count,
+            long size,
+            double weight,
+            @Nullable String name,
+            List<Integer> sides) implements Shape {
+        private Box {
+            if (count < 0) {
+                throw new IllegalArgumentException("count=" + count);
+            }
+        }
+    }
+
+    @Test
+    void encodesPrivateTypesAsTagAndComponents() {
+        Codec<Shape> codec = Codecs.forType(Shape.class);
+        Box box = new Box(true, 300, 2, 2.0, "a", List.of(5));
+        byte[] expected = {1, 1, (byte) 0xAC, 2, 2, 0x40, 0, 0, 0, 0, 0, 0, 0, 1, 1, 'a', 1, 5};
+
+        assertThat(codec.toBytes(box)).isEqualTo(expected);
+        assertThat(codec.fromBytes(expected)).isEqualTo(box);
+        assertThat(codec.toBytes(new Point())).containsExactly(0);
+        assertThat(codec.fromBytes(new byte[] {0})).isEqualTo(new Point());
+    }
+
+    @Test
+    void reportsUnknownTagsAndInvalidComponentsAsMalformedData() {
+        Codec<Shape> codec = Codecs.forType(Shape.class);
+        byte[] negativeCount = {1, 1, -1, -1, -1, -1, 15, 2, 0x40, 0, 0, 0, 0, 0, 0, 0, 0, 0};
+
+        assertThatThrownBy(() -> codec.fromBytes(new byte[] {2}))
+                .isInstanceOf(MalformedDataException.class)
+                .hasMessage("Unknown tag=2 for type=Shape");
+        assertThatThrownBy(() -> codec.fromBytes(negativeCount))
+                .isInstanceOf(MalformedDataException.class)
+                .hasRootCauseMessage("count=-1");
+        assertThatThrownBy(() -> codec.toBytes(null)).hasMessageContaining("The value is null");
+    }
 
     @Provide
     Arbitrary<Object> generateValues() {
