@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A pass covers one key space, one page at a time, and stops when the {@link WarmingBudget} has no room left. It starts once the
  * misses in that space have cost about as much as its previous pass, so warming at most doubles the cost of misses. All spaces are
- * also warmed soon after the replica is opened, and when it is idle after it has grown, as at the end of a bulk load.
+ * also warmed soon after the replica is opened, and when it is idle after it has grown, as at the end of a bulk load. A follower has few
+ * misses, so after it has grown it also repeats a pass once a leader of its loop has needed one.
  *
  * <p>The room may not suffice for all spaces, so the one whose misses cost most comes first, and a pass pauses while one of a
  * higher {@link Priority} is due on its loop. Sorted and long lists are most of the bytes and few of the reads, so the first pass
@@ -86,6 +87,9 @@ final class CacheWarmer {
 
     /** Per key space, the {@link VersionedStore#getFoundMissCount} above which the next pass is due. */
     private final long[] dueMissCounts = new long[KeySpace.COUNT];
+
+    /** Per key space, the {@link WarmingBudget#leaderPassCounts} at the end of this replica's last pass. */
+    private final int[] followedPassCounts = new int[KeySpace.COUNT];
 
     /** The units that all passes have scanned, which estimates the size of the replica from above. */
     private long totalScannedCount;
@@ -213,7 +217,10 @@ final class CacheWarmer {
             if (spacesWithoutLists.contains(space)) {
                 passes.add(new Pass(space, isLeader ? Priority.LEADER_LISTS : Priority.STANDBY_LISTS, true));
             } else if (!warmedSpaces.contains(space)
-                    && (isPreloadDue || (!isLeader && budget.leaderWarmedSpaces.contains(space)))) {
+                    && (isPreloadDue
+                            || (!isLeader
+                                    && budget.leaderPassCounts[space.ordinal()]
+                                            > followedPassCounts[space.ordinal()]))) {
                 Priority priority = isLeader || isPreloadRequested ? Priority.PRELOAD : Priority.STANDBY;
                 passes.add(new Pass(space, priority, !hasLists(space)));
             }
@@ -248,8 +255,9 @@ final class CacheWarmer {
             spacesWithoutLists.add(pass.space);
         }
         if (pass.priority.isLeaderPass && scannedKeyCount >= MIN_MISS_COUNT) {
-            budget.leaderWarmedSpaces.add(pass.space);
+            budget.leaderPassCounts[pass.space.ordinal()]++;
         }
+        followedPassCounts[pass.space.ordinal()] = budget.leaderPassCounts[pass.space.ordinal()];
     }
 
     /** Reads whole units from {@code fromKey}, which is a unit key or the start of the pass's space. */

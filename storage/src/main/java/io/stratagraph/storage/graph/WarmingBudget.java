@@ -5,9 +5,7 @@ import io.stratagraph.runtime.cache.CacheTable.Insertion;
 import io.stratagraph.runtime.cache.ChunkedCache;
 import io.stratagraph.storage.format.KeySpace;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Divides the room in one loop's cache among its {@link CacheWarmer}s. A leader's pass may replace the entries of followers and
@@ -34,7 +32,8 @@ final class WarmingBudget {
         }
     }
 
-    final Set<KeySpace> leaderWarmedSpaces = EnumSet.noneOf(KeySpace.class);
+    /** Per key space, the passes that leaders have ended. */
+    final int[] leaderPassCounts = new int[KeySpace.COUNT];
 
     private final CacheTable table;
     private final List<UnitCache> leaderCaches = new ArrayList<>();
