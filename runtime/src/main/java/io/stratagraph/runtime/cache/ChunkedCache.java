@@ -27,7 +27,10 @@ public final class ChunkedCache {
     /** One in this many uses of a value reads its chunks despite a copy, which keeps them from being evicted. */
     private static final int USES_PER_CHUNK_READ = 17;
 
-    /** The chunks hold the value and then the key. No {@code serialNumber} is used for two keys. */
+    /**
+     * The chunks hold the value and then the key, and are numbered from the end, so that an insertion changes none of those after
+     * it: a new edge is usually the first of its list. No {@code serialNumber} is used for two keys.
+     */
     private record Chunks(long serialNumber, int valueLength, int keyLength) {
         static Chunks decode(Slice encoded) {
             ByteReader reader = encoded.newReader();
@@ -44,6 +47,13 @@ public final class ChunkedCache {
 
         int getCount() {
             return Math.ceilDiv(valueLength + keyLength, CHUNK_BYTES);
+        }
+
+        /** Returns the part of {@code contents}, a value and its key, that {@code chunk} holds. */
+        static Slice getPart(byte[] contents, int chunk) {
+            int end = contents.length - chunk * CHUNK_BYTES;
+            int start = Math.max(0, end - CHUNK_BYTES);
+            return new Slice(contents, start, end - start);
         }
 
         Slice createKey(int chunk) {
@@ -111,22 +121,22 @@ public final class ChunkedCache {
         if (!table.put(address, namespace, tableKey, chunks.encode(), true, insertion)) {
             return false;
         }
-        boolean hadCopy = assembled.findCopy(chunks.serialNumber) != null;
+        byte[] oldContents = assembled.findCopy(chunks.serialNumber);
         removeChunks(oldChunks, chunks.getCount());
         byte[] contents =
                 Arrays.copyOfRange(value.array(), value.offset(), value.offset() + value.length() + key.length());
         System.arraycopy(key.array(), key.offset(), contents, value.length(), key.length());
-        prefetchChunks(chunks);
-        for (int chunk = 0; chunk < chunks.getCount(); chunk++) {
+        int firstChunk = oldContents == null ? 0 : countEqualChunks(oldContents, contents);
+        prefetchChunks(chunks, firstChunk);
+        for (int chunk = firstChunk; chunk < chunks.getCount(); chunk++) {
             Slice chunkKey = chunks.createKey(chunk);
-            int offset = chunk * CHUNK_BYTES;
-            Slice part = new Slice(contents, offset, Math.min(CHUNK_BYTES, contents.length - offset));
+            Slice part = Chunks.getPart(contents, chunk);
             if (!table.put(table.find(CHUNK_NAMESPACE, chunkKey), CHUNK_NAMESPACE, chunkKey, part, false, insertion)) {
                 remove(namespace, key);
                 return false;
             }
         }
-        if (hadCopy) {
+        if (oldContents != null) {
             assembled.offerCopy(chunks.serialNumber, contents);
         }
         return true;
@@ -139,6 +149,17 @@ public final class ChunkedCache {
             table.remove(address);
             removeChunks(chunks, 0);
         }
+    }
+
+    /** Returns how many full chunks, from the first, are the same in both. */
+    private static int countEqualChunks(byte[] oldContents, byte[] contents) {
+        int maxCount = Math.min(oldContents.length, contents.length) / CHUNK_BYTES;
+        int count = 0;
+        while (count < maxCount
+                && Slice.compare(Chunks.getPart(oldContents, count), Chunks.getPart(contents, count)) == 0) {
+            count++;
+        }
+        return count;
     }
 
     private @Nullable Chunks findChunks(long address) {
@@ -158,7 +179,7 @@ public final class ChunkedCache {
     }
 
     private byte @Nullable [] assembleChunks(Chunks chunks, boolean isUse) {
-        prefetchChunks(chunks);
+        prefetchChunks(chunks, 0);
         byte[] contents = new byte[chunks.valueLength + chunks.keyLength];
         for (int chunk = 0; chunk < chunks.getCount(); chunk++) {
             long address = table.find(CHUNK_NAMESPACE, chunks.createKey(chunk));
@@ -169,18 +190,23 @@ public final class ChunkedCache {
                 table.recordUse(address);
             }
             Slice part = table.getValue(address);
-            System.arraycopy(part.array(), part.offset(), contents, chunk * CHUNK_BYTES, part.length());
+            System.arraycopy(
+                    part.array(),
+                    part.offset(),
+                    contents,
+                    Chunks.getPart(contents, chunk).offset(),
+                    part.length());
         }
         assembled.offerCopy(chunks.serialNumber, contents);
         return contents;
     }
 
-    private void prefetchChunks(Chunks chunks) {
-        for (int chunk = 0; chunk < chunks.getCount(); chunk++) {
-            chunkHashes[chunk] = CacheTable.computeHash(
+    private void prefetchChunks(Chunks chunks, int firstChunk) {
+        for (int chunk = firstChunk; chunk < chunks.getCount(); chunk++) {
+            chunkHashes[chunk - firstChunk] = CacheTable.computeHash(
                     CHUNK_NAMESPACE, chunks.createKey(chunk).array(), 0, Long.BYTES);
         }
-        table.probe(chunkHashes, chunks.getCount());
+        table.probe(chunkHashes, chunks.getCount() - firstChunk);
     }
 
     private void removeChunks(@Nullable Chunks chunks, int firstChunk) {

@@ -6,6 +6,7 @@ import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.cache.CacheTable.Insertion;
 import io.stratagraph.simulation.Simulation;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
@@ -28,6 +29,39 @@ class ChunkedCacheTest {
     @Property(tries = 5, seed = "1")
     void losesNothingWhileItGrows(@ForAll long seed) {
         assertThat(countLostValues(seed, 1 << 28)).isZero();
+    }
+
+    /** Runs of 0 and 1 make shifted chunks equal to old ones more often than random bytes would. */
+    @Property(tries = 20, seed = "1")
+    void returnsLatestValueAfterSmallEditsOfLongValues(@ForAll long seed, @ForAll boolean evicts) {
+        Random random = new Random(seed);
+        ChunkedCache cache = new ChunkedCache(loop, evicts ? 1 << 20 : 1 << 26);
+        byte[][] values = new byte[4][3000];
+        for (int step = 0; step < 4000; step++) {
+            int number = random.nextInt(values.length);
+            Slice key = createKey(number, number == 0 ? 1500 : 4);
+            byte[] value = values[number];
+            int offset = random.nextBoolean() ? 0 : random.nextInt(value.length + 1);
+            int removedLength = random.nextInt(Math.min(value.length - offset, 500) + 1);
+            byte[] inserted = new byte[random.nextInt(value.length > 8000 ? 1 : 500)];
+            Arrays.fill(inserted, (byte) random.nextInt(2));
+            values[number] = ByteBuffer.allocate(value.length - removedLength + inserted.length)
+                    .put(value, 0, offset)
+                    .put(inserted)
+                    .put(value, offset + removedLength, value.length - offset - removedLength)
+                    .array();
+            cache.put(1, key, Slice.of(values[number]), Insertion.EVICTING);
+            for (int count = 0; count < 10; count++) {
+                cache.put(2, createKey(10 * step + count, 4), Slice.of(new byte[400]), Insertion.EVICTING);
+            }
+
+            // One in 17 uses reads the chunks instead of their copy.
+            for (int count = random.nextInt(20); count > 0; count--) {
+                Slice cached = cache.get(1, key, true);
+                assertThat(cached == null ? evicts : Arrays.equals(cached.toByteArray(), values[number]))
+                        .isTrue();
+            }
+        }
     }
 
     @Example
