@@ -58,6 +58,9 @@ public final class OutcomeTable {
     private final LongArrayList collectedSegmentNumbers = new LongArrayList();
     private Segment openSegment;
 
+    /** The outcomes of {@link #openSegment}, in its order. Looking each one up in {@link #outcomes} would miss the processor's cache. */
+    private final LongArrayList openOutcomes = new LongArrayList();
+
     OutcomeTable(PartitionKeys keys, KeyValueReader store) {
         this.keys = keys;
         keys.forEachValue(store, Section.OUTCOMES, value -> writtenSegments.add(loadSegment(new ByteReader(value))));
@@ -105,6 +108,7 @@ public final class OutcomeTable {
     private void add(TransactionKey key, long outcome) {
         outcomes.put(key.id(), outcome);
         openSegment.transactionIds.add(key.id());
+        openOutcomes.add(outcome);
         openSegment.highestAttemptTimestamp = Math.max(openSegment.highestAttemptTimestamp, key.attemptTimestamp());
     }
 
@@ -131,13 +135,14 @@ public final class OutcomeTable {
         collectedSegmentNumbers.forEach((long number) -> batch.delete(keys.getKey(Section.OUTCOMES, number)));
         collectedSegmentNumbers.clear();
         if (!openSegment.transactionIds.isEmpty()) {
-            batch.put(keys.getKey(Section.OUTCOMES, openSegment.number), encodeSegment(openSegment));
+            batch.put(keys.getKey(Section.OUTCOMES, openSegment.number), encodeSegment(openSegment, openOutcomes));
+            openOutcomes.clear();
             writtenSegments.add(openSegment);
             openSegment = new Segment(openSegment.number + 1);
         }
     }
 
-    private byte[] encodeSegment(Segment segment) {
+    private static byte[] encodeSegment(Segment segment, LongArrayList segmentOutcomes) {
         ByteWriter writer = new ByteWriter(2 * Long.BYTES * segment.transactionIds.size() + 64);
         writer.writeVarLong(segment.number);
         writer.writeLong(segment.highestAttemptTimestamp);
@@ -146,10 +151,10 @@ public final class OutcomeTable {
             writer.writeVarInt(awaited.getIntKey());
             writer.writeLong(awaited.getLongValue());
         }
-        segment.transactionIds.forEach((long transactionId) -> {
-            writer.writeLong(transactionId);
-            writer.writeLong(outcomes.get(transactionId));
-        });
+        for (int index = 0; index < segmentOutcomes.size(); index++) {
+            writer.writeLong(segment.transactionIds.getLong(index));
+            writer.writeLong(segmentOutcomes.getLong(index));
+        }
         return writer.toByteArray();
     }
 
