@@ -71,14 +71,12 @@ public final class EdgeFormat {
     /** Returns only the key of {@link #encode}. */
     public byte[] encodeKey(Direction half, EdgeRecord edge, @Nullable String orderProperty) {
         EdgeKey edgeKey = edge.key();
-        Object orderValue = orderProperty == null ? null : edge.properties().get(orderProperty);
+        Object orderValue = findOrderValue(edge, orderProperty);
         OrderType orderType = OrderType.of(orderValue);
         ByteWriter writer = new ByteWriter();
         layout.writeUnitKey(writer, KeySpace.of(half), edgeKey.getVertex(half));
-        writer.writeRaw(names.intern(edgeKey.label()));
-        writer.writeByte(orderType.ordinal());
+        writeListKey(writer, edgeKey.label(), orderType, orderProperty, true);
         if (orderType != OrderType.NONE) {
-            writer.writeRaw(names.intern(Objects.requireNonNull(orderProperty)));
             orderType.encode(writer, Objects.requireNonNull(orderValue));
         }
         edgeKey.getVertex(half.getOpposite()).writeTo(writer);
@@ -87,6 +85,29 @@ public final class EdgeFormat {
             writer.writeByte(SUPPLIED_ID);
         }
         return writer.toByteArray();
+    }
+
+    /** Appends the list key of {@code edge} to {@code writer}. Assigns no token, so a new name gives the key of no stored list. */
+    public void writeListKey(ByteWriter writer, EdgeRecord edge, @Nullable String orderProperty) {
+        writeListKey(
+                writer, edge.key().label(), OrderType.of(findOrderValue(edge, orderProperty)), orderProperty, false);
+    }
+
+    private void writeListKey(
+            ByteWriter writer,
+            String label,
+            OrderType orderType,
+            @Nullable String orderProperty,
+            boolean assignsTokens) {
+        writer.writeRaw(assignsTokens ? names.intern(label) : names.encode(label));
+        writer.writeByte(orderType.ordinal());
+        if (orderProperty != null && orderType != OrderType.NONE) {
+            writer.writeRaw(assignsTokens ? names.intern(orderProperty) : names.encode(orderProperty));
+        }
+    }
+
+    private static @Nullable Object findOrderValue(EdgeRecord edge, @Nullable String orderProperty) {
+        return orderProperty == null ? null : edge.properties().get(orderProperty);
     }
 
     /** Decodes an edge with all of its properties. */

@@ -1,6 +1,7 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
@@ -72,6 +73,12 @@ final class EdgeTable {
     byte @Nullable [] findKey(Direction half, EdgeRecord edge) {
         StoredEntry entry = findEntry(half, edge);
         return entry == null ? null : entry.key();
+    }
+
+    /** See {@link EdgeFormat#writeListKey}. Changes nothing. */
+    void writeListKey(ByteWriter writer, EdgeRecord edge) {
+        format.writeListKey(
+                writer, edge, edgeLayouts.getOrderProperty(edge.key().label()));
     }
 
     /** Like {@link #findKey}, with the value. */

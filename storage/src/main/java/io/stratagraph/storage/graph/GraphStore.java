@@ -80,6 +80,7 @@ public final class GraphStore implements AutoCloseable {
     private final ClaimExpiryQueue claimExpiry;
     private final WriteCosts writeCosts;
     private final CommitLoader commitLoader;
+    private final CommitPrefetcher prefetcher;
     private final CacheWarmer warmer;
 
     /** As of the last write-back; see {@link LabelWriter}. */
@@ -110,6 +111,7 @@ public final class GraphStore implements AutoCloseable {
         batchReader = new BatchReader(loop, store, cache, layout, names, this::compileTemplate);
         writeCosts = new WriteCosts(vertices, names);
         commitLoader = new CommitLoader(store, layout, vertices, edges, writeCosts);
+        prefetcher = new CommitPrefetcher(cache, layout, edges);
         warmer = new CacheWarmer(loop, engine.getDiskReads(), disk, layout, store, cache, engine.getWarmingBudget());
         migration = new EdgeOrderMigration(loop, store, layout, edgeLayouts, edges);
         claimSweep = new DroppedClaimSweep(
@@ -366,6 +368,11 @@ public final class GraphStore implements AutoCloseable {
 
     public BatchReader getBatchReader() {
         return batchReader;
+    }
+
+    /** Makes a {@link #loadForApply} and an {@link #apply} of {@code mutations} cheaper, if they follow soon. */
+    public void prefetchUnits(List<Mutation> mutations) {
+        prefetcher.prefetchUnits(mutations);
     }
 
     /** Loads what {@link #apply} reads, apart from {@linkplain #loadLargeRows large rows}. Returns null if all of it is cached. */

@@ -47,6 +47,16 @@ final class UnitCache {
         return CacheTable.computeHash(getNamespace(header), owner, ownerOffset, ownerLength);
     }
 
+    /** Like the other overload, for the unit with {@code key}. */
+    long computeHash(Slice key) {
+        Slice owner = getOwner(key);
+        return CacheTable.computeHash(getNamespace(key), owner.array(), owner.offset(), owner.length());
+    }
+
+    boolean mayHaveLists() {
+        return mayHaveLists;
+    }
+
     /** See {@link CacheTable#probe}. */
     void probe(long[] hashes, int count) {
         mainTable.probe(hashes, count);

@@ -274,6 +274,7 @@ public final class EntryPreloader {
                 entry.watermark = Math.max(entry.watermark, watermark.timestamp());
             }
         }
+        graph.prefetchUnits(entry.mutations);
         return entry;
     }
 
