@@ -428,6 +428,11 @@ public final class GraphStore implements AutoCloseable {
         cache.setStandby(!leader);
     }
 
+    /** Returns whether the last call of {@link #setLeader} said that this replica serves no reads. */
+    public boolean isStandby() {
+        return cache.isStandby();
+    }
+
     /** Loads the partition into the unused part of the cache once, without waiting for reads that miss. */
     public void preloadCache() {
         warmer.requestPreload();

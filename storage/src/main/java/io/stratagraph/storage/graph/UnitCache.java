@@ -84,6 +84,10 @@ final class UnitCache {
         return namespace >= firstNamespace && namespace < firstNamespace + KeySpace.COUNT;
     }
 
+    boolean isStandby() {
+        return isStandby;
+    }
+
     void setStandby(boolean standby) {
         isStandby = standby;
     }

@@ -19,6 +19,12 @@ public final class StateWriter {
      */
     private static final long MAX_WRITE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /**
+     * The same for a replica that serves no reads. Elsewhere, a load must merge the unwritten changes of its bucket, off the loop, and
+     * more of those would cost more than the larger batch saves.
+     */
+    private static final long MAX_STANDBY_WRITE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
+
     /** History can be collected only once it is written. */
     private static final int MIN_WRITES_PER_HISTORY_WINDOW = 15;
 
@@ -67,7 +73,7 @@ public final class StateWriter {
             requestWrite();
         } else if (timer == null) {
             long delayNanos = Math.min(
-                    MAX_WRITE_DELAY_NANOS, context.options().historyWindow().toNanos() / MIN_WRITES_PER_HISTORY_WINDOW);
+                    getMaxDelayNanos(), context.options().historyWindow().toNanos() / MIN_WRITES_PER_HISTORY_WINDOW);
             timer = context.loop().schedule(delayNanos, this::requestWrite);
         }
     }
@@ -102,6 +108,13 @@ public final class StateWriter {
         isStopped = true;
         nextWriteListeners.forEach(listener -> listener.cancel(false));
         return currentWrite;
+    }
+
+    /** The counting of the data of release 0.1.0 advances by one step per batch. */
+    private long getMaxDelayNanos() {
+        return state.getGraph().isStandby() && state.getGraph().getCountedPercent() == 100
+                ? MAX_STANDBY_WRITE_DELAY_NANOS
+                : MAX_WRITE_DELAY_NANOS;
     }
 
     private void requestWrite() {
