@@ -23,6 +23,7 @@ import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.storage.ResultDecoder;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -181,6 +182,44 @@ class MissPathTest {
         assertThat(fixture.disk.countAccesses(
                         () -> fixture.read(new ReadOperation.Adjacency(NEIGHBORS, IDS.subList(0, 3000), null), 1)))
                 .isZero();
+    }
+
+    @Test
+    void followerUnderSteadyWritesScansNothingWithoutAnotherPassOfALeader() {
+        StoreFixture fixture = createColdStore(64 << 20, 3000);
+        fixture.graph.setLeader(true);
+        fixture.read(new ReadOperation.Adjacency(NEIGHBORS, IDS.subList(0, 1100), null), 1);
+        fixture.simulation.runFor(Duration.ofSeconds(2));
+        fixture.reopen();
+        fixture.simulation.runFor(Duration.ofSeconds(10));
+
+        long accessCount = 0;
+        for (int second = 0; second < 10; second++) {
+            for (ElementId id : IDS.subList(0, 1000)) {
+                EdgeKey key = new EdgeKey(id, "uses", id, ElementId.of("edge" + second), true);
+                fixture.commit(
+                        2, new Mutation.AddEdge(Direction.OUT, new EdgeRecord(key, Map.of("note", "x".repeat(500)))));
+            }
+            fixture.writeBack();
+            accessCount += fixture.disk.countAccesses(() -> fixture.simulation.runFor(Duration.ofSeconds(1)));
+        }
+
+        assertThat(accessCount).isZero();
+    }
+
+    @Test
+    void prefetchOfNewNamesChangesNothing() {
+        StoreFixture fixture = createColdStore(16 << 20, 10);
+        fixture.setSchema(List.of(), List.of(new EdgeOrder("paid", "time")));
+        ElementId id = IDS.getFirst();
+        fixture.read(new ReadOperation.Adjacency(NEIGHBORS, List.of(id), null), 1);
+        fixture.writeBack();
+        Mutation addition = new Mutation.AddEdge(
+                Direction.OUT, new EdgeRecord(new EdgeKey(id, "paid", id, id, false), Map.of("time", 1L)));
+
+        assertThat(fixture.disk.countAccesses(() -> fixture.graph.prefetchUnits(Collections.nCopies(1000, addition))))
+                .isZero();
+        assertThat(fixture.graph.getDirtyBytes()).isZero();
     }
 
     @Test
