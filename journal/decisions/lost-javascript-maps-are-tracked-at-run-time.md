@@ -27,8 +27,7 @@ prediction had refused both. So in such a request any computed match that is emp
 ## Costs
 
 - A request with a nested empty map runs on the fallback, even if the executor has all its steps.
-- A match that is computed from a lost map and other values, as by a `project()` of two keys, lacks the lost keys and is accepted. The prediction refused some of those. It has the cause of
-  a lost `Set` that unfolds to nothing: a correct program with an optional key sends the same request.
+- The first version [accepted a match that lacked only some keys](../bugs/query/merge-match-lacks-key-of-lost-map.md).
 
 ## Tests
 

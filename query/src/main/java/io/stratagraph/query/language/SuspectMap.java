@@ -6,6 +6,8 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.Merge;
 import org.apache.tinkerpop.gremlin.process.traversal.Path;
@@ -23,14 +25,41 @@ public class SuspectMap extends LinkedHashMap<Object, Object> {
     /** Stands for an empty suspect map in bindings and bytecode. */
     public static final Object PLACEHOLDER = new Placeholder();
 
+    private static final ScopedValue<Set<@Nullable Object>> MISSED_KEYS = ScopedValue.newInstance();
+
     private record Placeholder() {}
 
     /** A map to which a step has added entries was the seed of a reduction, and is no longer suspect. */
     private final int initialSize;
 
-    SuspectMap(Map<?, ?> entries) {
+    public SuspectMap(Map<?, ?> entries) {
         super(entries);
         initialSize = entries.size();
+    }
+
+    /** Returns the result of {@code computation}, and adds the keys that it missed in a suspect map to {@code missedKeys}. */
+    public static <T> T recordMissedKeys(Set<@Nullable Object> missedKeys, Supplier<T> computation) {
+        try {
+            return ScopedValue.where(MISSED_KEYS, missedKeys).call(computation::get);
+        } finally {
+            if (MISSED_KEYS.isBound()) {
+                MISSED_KEYS.get().addAll(missedKeys);
+            }
+        }
+    }
+
+    @Override
+    public boolean containsKey(@Nullable Object key) {
+        boolean hasKey = super.containsKey(key);
+        if (!hasKey && MISSED_KEYS.isBound() && isSuspect(this)) {
+            MISSED_KEYS.get().add(key);
+        }
+        return hasKey;
+    }
+
+    @Override
+    public @Nullable Object get(@Nullable Object key) {
+        return containsKey(key) ? super.get(key) : null;
     }
 
     public static boolean isSuspect(@Nullable Object value) {
