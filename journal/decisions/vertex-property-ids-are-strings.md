@@ -32,7 +32,7 @@ Accepting the old number as an alias in `hasId()` was not chosen: it would match
 
 ## Costs
 
-- Saved ids change once. `id().is(saved)` and comparisons in a client find no match, without an error.
+- Saved ids change once. Comparisons in a client find no match, without an error. [So did `id().is(saved)`](../bugs/query/former-property-id-matches-nothing.md) at first.
 - While front servers of both releases run, they return different ids for one property.
 - An id in a response takes about 25 bytes for an integer vertex id and a short key, in place of 8. A stored one takes 24 or more.
 

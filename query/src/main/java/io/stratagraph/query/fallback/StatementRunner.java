@@ -96,6 +96,7 @@ final class StatementRunner implements StatementEvaluator {
     }
 
     private Traversal.Admin<?, ?> buildTraversal(Statement statement) {
+        graph.getFormerPropertyIdCheck().addStatement(statement.bytecode());
         Traversal.Admin<?, ?> traversal = TraversalBuilder.buildTraversal(
                 SuspectMap.occursIn(statement.bytecode()) ? source.withStrategies(new SuspectMapStrategy()) : source,
                 statement);

@@ -356,6 +356,19 @@ class QuerySemanticsTest {
                             () -> runScript(client, "g.V().properties().hasId(%s).drop()".formatted(operand), bindings))
                     .hasMessageContaining("had before release 0.4.0");
         }
+        for (String script : List.of(
+                "g.V().properties().id().is(hashed)",
+                "g.V().properties().where(id().is(neq(hashed))).drop()",
+                "g.V().properties().not(id().is(within([hashed]))).drop()",
+                "g.withSideEffect('keep', [hashed]).V().properties().where(id().where(without('keep'))).drop()",
+                "g.inject([keep: hashed]).select('keep').as('k').V().properties().where(neq('k')).by(id).by().drop()",
+                "g.withStrategies(SubgraphStrategy(vertexProperties: hasId(neq(hashed)))).V().properties().drop()")) {
+            assertThatThrownBy(() -> runScript(client, script, bindings))
+                    .as(script)
+                    .hasMessageContaining("had before release 0.4.0");
+        }
+        assertThat(runScript(client, "g.V('EUR','USD').properties().value().is(neq(hashed)).count()", bindings))
+                .isEqualTo("[2]");
         runScript(client, "g.V().properties().hasId(saved).drop()", bindings);
 
         assertThat(runScript(client, "g.V('EUR','USD').values()")).isEqualTo("[1]");

@@ -30,12 +30,8 @@ public final class StoredVertexProperty<V> implements VertexProperty<V> {
 
     @Override
     public Object id() {
+        vertex.graph().getFormerPropertyIdCheck().checkId(vertex.getId(), key, id);
         return id;
-    }
-
-    /** Returns the id that this property had in release 0.3.0, or null if its id has not changed. */
-    public @Nullable Long findHashedId() {
-        return new VertexPropertyIds(vertex.getId(), key).findHashedId(id);
     }
 
     @Override
@@ -71,7 +67,7 @@ public final class StoredVertexProperty<V> implements VertexProperty<V> {
         List<PropertyValue> values = new ArrayList<>(vertex.readValues(key));
         int index = findIndex(values);
         if (index < 0) {
-            throw new IllegalStateException("VertexProperty with id " + id() + " was removed.");
+            throw new IllegalStateException("VertexProperty with id " + id + " was removed.");
         }
         PropertyValue current = values.get(index);
         values.set(
@@ -127,7 +123,7 @@ public final class StoredVertexProperty<V> implements VertexProperty<V> {
 
     @Override
     public int hashCode() {
-        return id().hashCode();
+        return id.hashCode();
     }
 
     @Override

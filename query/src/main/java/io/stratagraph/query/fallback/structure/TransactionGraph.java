@@ -46,6 +46,7 @@ public final class TransactionGraph implements Graph {
     private final ElementCache elements;
     private final AdjacencyCache adjacency;
     private final ElementSearch search;
+    private final FormerPropertyIdCheck formerPropertyIdCheck = new FormerPropertyIdCheck();
 
     /** The vertex ids and keys of the properties that a traverser may hold; null until a traversal has a step that emits properties. */
     private @Nullable Set<Map.Entry<ElementId, String>> usedProperties;
@@ -212,6 +213,10 @@ public final class TransactionGraph implements Graph {
 
     boolean isPropertyInUse(ElementId vertex, String key) {
         return usedProperties != null && usedProperties.contains(Map.entry(vertex, key));
+    }
+
+    public FormerPropertyIdCheck getFormerPropertyIdCheck() {
+        return formerPropertyIdCheck;
     }
 
     Object generatePropertyId(ElementId vertex) {
