@@ -385,6 +385,19 @@ class TransactionSessionTest {
         assertThat(readWrittenNumbers()).containsExactly(1);
     }
 
+    /** The failed commit may be a resend of the stored one, so neither error is retryable. */
+    @Test
+    void failsOneHttpCloseAfterAFailedCommitThatFollowsAStoredOne() throws Exception {
+        assertThat(postMessage(0, sessionId, createWrite(1))).isEqualTo(OK);
+        assertThat(postMessage(0, sessionId, COMMIT)).isEqualTo(OK);
+        assertThat(postMessage(0, sessionId, null)).isEqualTo(OK);
+        assertThat(postMessage(0, sessionId, createWrite(2))).isEqualTo(OK);
+        assertThat(postMessage(1, sessionId, COMMIT)).contains("UNKNOWN_OUTCOME: ");
+        assertThat(postMessage(0, sessionId, null)).matches("unreadable: .*UNKNOWN_OUTCOME: .*");
+        assertThat(postMessage(0, sessionId, null)).isEqualTo(OK);
+        assertThat(readWrittenNumbers()).containsExactly(1);
+    }
+
     private static String postMessage(int frontIndex, String sessionId, Bytecode bytecode) throws Exception {
         String mimeType = "application/vnd.graphbinary-v1.0";
         HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + cluster.getEndpoint(frontIndex)))
