@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -138,7 +139,7 @@ final class EdgeReadSet {
                     ? List.of()
                     : findAddedEdges(read).filter(read.query::matches).toList();
             if (!candidates.isEmpty()) {
-                tests.add(testEdges(state, read, candidates, Verdict.UNKNOWN)
+                tests.add(findAcceptedEdges(state, read, candidates)
                         .thenCompose(accepted -> classifyRead(state, read, accepted, conditions)));
             }
         }
@@ -184,11 +185,7 @@ final class EdgeReadSet {
         if (laterFilters.hasUnknownCondition()) {
             return Verdict.FAILS;
         }
-        Verdict match = edges.isEmpty() ? Verdict.UNKNOWN : Verdict.FAILS;
-        for (int index = 0; index < edges.size() && match != Verdict.PASSES; index++) {
-            match = match.or(laterFilters.testEdge(edges.get(index), null));
-        }
-        return match;
+        return edges.isEmpty() ? Verdict.UNKNOWN : laterFilters.testResult(edges, _ -> null);
     }
 
     private void indexAddedEdges() {
@@ -250,13 +247,23 @@ final class EdgeReadSet {
                 null);
         return state.cache()
                 .readEdges(List.of(read.vertex), firstEdges)
-                .thenCompose(pages -> testEdges(state, read, pages.getFirst().items(), Verdict.PASSES))
-                .thenApply(matches -> !matches.isEmpty());
+                .thenApply(pages -> pages.getFirst().items())
+                .thenCompose(edges -> readNeighbors(state, read, edges)
+                        .thenApply(neighbors -> read.laterFilters.testResult(edges, neighbors) == Verdict.PASSES));
     }
 
-    /** Returns those of {@code edges} for which the filters of {@code read} have at least {@code minVerdict}. */
-    private static CompletableFuture<List<EdgeRecord>> testEdges(
-            WriteState state, Read read, List<EdgeRecord> edges, Verdict minVerdict) {
+    /** Returns those of {@code edges} that may pass the filters of {@code read}. */
+    private static CompletableFuture<List<EdgeRecord>> findAcceptedEdges(
+            WriteState state, Read read, List<EdgeRecord> edges) {
+        return readNeighbors(state, read, edges)
+                .thenApply(neighbors -> edges.stream()
+                        .filter(edge -> read.laterFilters.testEdge(edge, neighbors.apply(edge)) != Verdict.FAILS)
+                        .toList());
+    }
+
+    /** Reads the neighbors of those {@code edges} that the filters of {@code read} cannot decide without. */
+    private static CompletableFuture<Function<EdgeRecord, @Nullable VertexRecord>> readNeighbors(
+            WriteState state, Read read, List<EdgeRecord> edges) {
         List<ElementId> neighborIds = edges.stream()
                 .filter(edge -> read.laterFilters.testEdge(edge, null) == Verdict.UNKNOWN)
                 .map(read::getNeighbor)
@@ -265,12 +272,7 @@ final class EdgeReadSet {
         return state.readVertices(neighborIds, VertexQuery.WHOLE).thenApply(records -> {
             Map<ElementId, VertexRecord> neighbors = new HashMap<>();
             records.stream().filter(Objects::nonNull).forEach(record -> neighbors.put(record.id(), record));
-            return edges.stream()
-                    .filter(edge -> read.laterFilters
-                                    .testEdge(edge, neighbors.get(read.getNeighbor(edge)))
-                                    .compareTo(minVerdict)
-                            >= 0)
-                    .toList();
+            return edge -> neighbors.get(read.getNeighbor(edge));
         });
     }
 }

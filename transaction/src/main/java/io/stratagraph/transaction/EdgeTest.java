@@ -4,6 +4,7 @@ import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.PropertyFilter;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What the steps after a read require of its edges. Under snapshot isolation, it decides whether the read would have found an added edge. */
@@ -35,6 +36,11 @@ public interface EdgeTest {
 
     /** {@code neighbor} is the vertex at the other end of {@code edge}, or null if that is not known. */
     Verdict testEdge(EdgeRecord edge, @Nullable VertexRecord neighbor);
+
+    /** Returns whether one of {@code edges}, the result of the read, passes the later steps. {@code neighbors} is as in {@link #testEdge}. */
+    default Verdict testResult(List<EdgeRecord> edges, Function<EdgeRecord, @Nullable VertexRecord> neighbors) {
+        return Verdict.of(!edges.isEmpty());
+    }
 
     /** Returns filters that every edge passes that passes this test. */
     default List<PropertyFilter> listRequiredFilters() {

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Races the spellings of get-or-create through two front servers. In a script, KEY and VALUE are placeholders. */
 @Tag("cluster")
@@ -285,6 +286,72 @@ class ConcurrentUpsertTest {
                         .isEqualTo(bothCommit);
             }
         }
+    }
+
+    /** Of the two edges that the vertex has sent, only the older is open. Each transaction adds an open one if {@code lookup} has no result. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "outE('sent').order().by('time').tail(1).has('state', 'open')",
+                "outE('sent').has('time', gt(0)).order().by('time').tail(1).inV().has('tier', 'gold')",
+                "outE('sent').order().by(values('time').math('0 - _')).limit(1).has('state', 'open')",
+                "outE('sent').order().by('time').skip(1).has('state', 'open')",
+                "outE('sent').order().by('time', desc).dedup().by('topic').has('state', 'open')",
+                "outE('sent').dedup().by('reference')"
+            })
+    void validatesALookupWhoseOnlyMatchALaterStepDiscards(String lookup) {
+        for (String condition : List.of("LOOKUP.count().is(0)", "where(LOOKUP).count().is(0)")) {
+            for (String source : SOURCES) {
+                assertThat(tryAddBothOpenEdges(source, condition.replace("LOOKUP", lookup)))
+                        .as(source + condition)
+                        .isFalse();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "outE('sent').order().by('time').tail(2).has('state', 'open').count().is(1)",
+                "outE('sent').order().by('time').tail(1).values('time').sum().is(2)",
+                "outE('sent').order().by('time', desc).limit(2).inV().has('tier', 'gold').count().is(1)",
+                "outE('sent').where(inV().has('tier', 'gold')).limit(1).values('time').sum().is(1)",
+                "outE('sent').skip(1).count().is(1)"
+            })
+    void admitsACheckWhoseMatchNoStepDiscards(String check) {
+        SOURCES.forEach(source ->
+                assertThat(tryAddBothOpenEdges(source, check)).as(source).isTrue());
+    }
+
+    /** Each direction is a read of its own, which does not know that an edge of the other has displaced its match. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void validatesALookupWhoseMatchAnEdgeOfAnotherListDisplaces() {
+        assertThat(tryAddBothOpenEdges(
+                        "g.", "bothE('sent').order().by('rank').limit(1).has('state', 'open').count().is(0)"))
+                .isFalse();
+    }
+
+    private static boolean tryAddBothOpenEdges(String source, String condition) {
+        String value = String.valueOf(NEXT_VALUE.getAndIncrement());
+        submitScript(0, """
+                g.addV().property(id, 'senderVALUE').as('sender').
+                  addE('sent').to(addV().property('tier', 'gold')).property([time: 1, state: 'open', topic: 't', rank: 2]).
+                  addE('sent').from('sender').to(addV()).property([time: 2, state: 'closed', topic: 't', rank: 3]).
+                  addE('sent').from(addV()).to('sender').property([time: 0, state: 'closed', topic: 'u', rank: 1])
+                """.replace("VALUE", value)).join();
+        String script = (source + "V('senderVALUE')." + condition + """
+                .V('senderVALUE').addE('sent').to(addV().property('tier', 'gold')).
+                  property([time: 3, state: 'open', topic: 'v', rank: 0, reference: 'r'])
+                """).replace("VALUE", value);
+        return tryCommitSecond(runTwoTransactions(inside -> {
+            if (JavaTranslator.of(inside.with("isolation", "snapshot"))
+                    .translate(Query.parseTraversal(script, Map.of()))
+                    .toList()
+                    .isEmpty()) {
+                throw new IllegalStateException("The condition failed: script=" + script);
+            }
+        }));
     }
 
     /** Runs two overlapping snapshot transactions, whose requests are separated by semicolons. Returns whether the second commits too. */

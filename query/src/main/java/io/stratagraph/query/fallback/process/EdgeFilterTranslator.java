@@ -142,11 +142,14 @@ final class EdgeFilterTranslator {
                 nodes.add(new PlanNode.ReadProperties(PropertyView.VALUES, List.of(read.getPropertyKeys())));
             case IdStep<?> _ -> nodes.add(new PlanNode.Identify());
             case IdentityStep<?> _, NoOpBarrierStep<?> _ -> {}
-            // Only the kind and the children of these nodes matter.
-            case OrderGlobalStep<?, ?> _, DedupGlobalStep<?> _ ->
-                nodes.add(new PlanNode.Dedup(translateChildren(step), false));
-            case RangeGlobalStepContract<?> _, TailGlobalStepContract<?> _ ->
-                nodes.add(new PlanNode.Range(0, PlanNode.UNBOUNDED));
+            // The direction of a sort does not matter.
+            case OrderGlobalStep<?, ?> _ ->
+                nodes.add(new PlanNode.Sort(translateChildren(step), List.of(), null, PlanNode.UNBOUNDED));
+            case DedupGlobalStep<?> _ -> nodes.add(new PlanNode.Dedup(translateChildren(step), false));
+            case RangeGlobalStepContract<?> range ->
+                nodes.add(new PlanNode.Range(
+                        range.getLowRange(), range.getHighRange() < 0 ? PlanNode.UNBOUNDED : range.getHighRange()));
+            case TailGlobalStepContract<?> tail -> nodes.add(new PlanNode.Tail(tail.getLimit()));
             case CountGlobalStep<?> _,
                     SumGlobalStep<?> _,
                     MeanGlobalStep<?, ?> _,
