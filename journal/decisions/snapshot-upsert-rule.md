@@ -35,7 +35,8 @@ The rejected options were judged by reading, not built. No cost was timed.
 - The compiler inlines `local()`, and the filters of a read were computed only in the child plan. `local(newest).has(...)` therefore seemed
   to go to the client. They are now computed again in the parent.
 - Without the detector, a request that adds an edge and then requires `count().is(1)` of its value counted its own edge as a match. An
-  aggregate with an equality that an added edge passes is a look-up.
+  aggregate with an equality that an added edge passes became a look-up. That [missed other filters](../bugs/transaction/snapshot-upsert-counted-its-own-edge.md), so now only a stored edge is a match.
+- An edge that [a later step discards](../bugs/transaction/snapshot-upsert-duplicated-after-discarded-match.md) counted as a match.
 
 ## Costs and limits
 

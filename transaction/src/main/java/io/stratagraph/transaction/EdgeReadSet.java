@@ -107,8 +107,9 @@ final class EdgeReadSet {
             boolean isEmpty,
             List<EdgeRecord> edges) {
         boolean isAggregated = isAggregated(query, laterFilters);
-        Verdict match = isAggregated && countsOwnValue(vertex, query)
-                ? Verdict.FAILS
+        // An upsert may add its edge first and then count, so the commit repeats such a read without that edge.
+        Verdict match = isAggregated && readsAddedEdge(vertex, query)
+                ? Verdict.UNKNOWN
                 : testResult(query, laterFilters, isEmpty, edges);
         if (isAggregated && match == Verdict.PASSES) {
             return;
@@ -165,12 +166,9 @@ final class EdgeReadSet {
         return query.output() == AdjacencyQuery.Output.COUNT || laterFilters.isAggregated();
     }
 
-    /** Returns whether {@code query} asks for a value of an added edge, as does an upsert that adds first and then counts duplicates. */
-    private boolean countsOwnValue(ElementId vertex, AdjacencyQuery query) {
-        return streamPredicates(query).anyMatch(UniqueLookups::testsEquality)
-                && writes.getEdgeChanges(vertex, query.direction()).stream()
-                        .anyMatch(change ->
-                                change.stored == null && change.current != null && query.matches(change.current));
+    private boolean readsAddedEdge(ElementId vertex, AdjacencyQuery query) {
+        return writes.getEdgeChanges(vertex, query.direction()).stream()
+                .anyMatch(change -> change.stored == null && change.current != null && query.matches(change.current));
     }
 
     private static Stream<ValuePredicate> streamPredicates(AdjacencyQuery query) {
@@ -230,7 +228,7 @@ final class EdgeReadSet {
         });
     }
 
-    /** Returns whether an edge of the result of {@code read} passes its filters. Repeats the read if the neighbors decide that. */
+    /** Returns whether an edge of the result of {@code read} passes its filters. Repeats the read on the snapshot if that is not known. */
     private static CompletableFuture<Boolean> findMatch(WriteState state, Read read) {
         if (read.match != Verdict.UNKNOWN || read.isLookup(true)) {
             return CompletableFuture.completedFuture(read.match == Verdict.PASSES);

@@ -257,6 +257,10 @@ class ConcurrentUpsertTest {
             V(AA).RECENT.values('time').fold().not(unfold().is(2)) | PAY_B | PAY_C | false
             V(AA).coalesce(outE('sent').order().by('time').limit(10), constant(0)) | V(AA).addE('sent').to(V(BB)).property('time', 2) | V(AA).addE('sent').to(V(CC)).property('time', 2) | false
             identity() | PAY_B.property('x', 1).outV().outE('paid').has('x', 1).count().is(1) | PAY_C.property('x', 1).outV().outE('paid').has('x', 1).count().is(1) | false
+            identity() | V(AA).addE('owner').to(V(BB)).outV().outE('owner').count().is(1) | V(AA).addE('owner').to(V(CC)).outV().outE('owner').count().is(1) | false
+            identity() | PAY_B.property('x', 'rB').outV().outE('paid').has('x', containing('r')).count().is(1) | PAY_C.property('x', 'rC').outV().outE('paid').has('x', containing('r')).count().is(1) | false
+            identity() | PAY_B.outV().outE('paid').has('time', gt(1)).count().is(1) | PAY_C.outV().outE('paid').has('time', gt(1)).count().is(1) | false
+            identity() | PAY_B.outV().RECENT.values('time').sum().is(lt(100)) | PAY_C.outV().RECENT.values('time').sum().is(lt(100)) | true
             not(V().hasLabel('card').or(has('indexed', VALUE), has('indexed', -VALUE))) | addV('card').property('indexed', VALUE) | addV('card').property('indexed', -VALUE) | false
             not(V().hasLabel('card').or(has('indexed', VALUE), has('unique', VALUE))) | addV('card').property('indexed', VALUE) | addV('card').property('unique', VALUE) | false
             not(V().has('card', 'indexed', VALUE)).not(V().has('other', 'x', VALUE)) | addV('card').property('indexed', VALUE) | addV('other').property('x', VALUE) | false
