@@ -119,6 +119,28 @@ Independent models that wrote none of these read their diffs.
 | The fault runner's `Clients` | As strict. A retry loop became a method, with the same 60 s, and the first writes of the registers still count from before it. Its other caller repeats only the final read of `PhantomRaces` |
 | The simulator's `Clients` | Stricter. It passes the cluster map instead of the partition count, so that under feature version 3 every search must still be exact at the commit. Under earlier versions the checks are unchanged |
 
+## Changes after 0.3.0
+
+An independent model that wrote none of these read the diff of each changed test up to 6b04adc9. Of `bench`, `ConcurrentUpsertTest`, `DriverArgumentCheckTest` and the tests
+that only moved or follow a rename, it read only the removed lines, or only counted them.
+
+| Test | Verdict |
+| --- | --- |
+| `TransactionSessionTest.failsOneHttpCloseAfterACommitThatFailedOnAnotherConnection` | **Was weaker, and is restored.** It took a second session, so nothing tested the close after a failed commit that follows a stored one. `failsOneHttpCloseAfterAFailedCommitThatFollowsAStoredOne` does |
+| Its two deleted tests of delayed scripts | They asserted that another connection may retry, which the binding forbids. `SessionBindingTest` has their refusals. The tests of a second `begin()` add the rollback that it now needs |
+| `QuerySemanticsTest.doesNotValidateThePropertiesOfAReturnedVertex` | It asserted the lost update. `ReturnedElementTest` has both sides |
+| `JavaScriptSetCheckTest`, now `JavaScriptEmptyMapTest` | Stricter in that it runs each query. The product was weaker, and no row showed it: see [the lost key](../bugs/query/merge-match-lacks-key-of-lost-map.md), whose rows are added |
+| The errors before `dedup()` in `QuerySemanticsTest` and `ExecutorWorkTest` | Follow the deliberate change. Each still requires the error of a pair that can add a result, and the bound on the work is linear again |
+| `ScriptGrammarTest` | **Slightly weaker, and kept.** It ignores all brackets in a traversal with a list among the ids of `hasId()`, because its oracle unrolls that list. Fourteen such queries gave the documented results on both engines |
+| `VertexPropertyIdsTest` | As strict for the new ids. It covers a stored former id only up to 255 indexes from its value, as the product now does |
+| `QueryDigestTest` | Stricter for 0.3.0, with 17 digests. Those of 0.2.0 left with their support |
+| `DataLossConsentTest` | As strict. The deleted test asserted the bug; the others restart nodes as 0.3.0 does, so that they still reach their cases |
+| `KnownStorageIssuesTest`, `KnownQueryIssuesTest`, `KnownDriverIssuesTest` | Expected failures became ordinary tests, or moved beside their fixes. The memory snapshot's is stricter, with 200 writes. That of sacks was no bug |
+| `PhantomTest.upsertWritesTheClaimOfItsMatch`, `GraphOperationsTest` | They lost the cases of feature version 2 and of its commands, which are no longer served |
+| `NodeWireFormatTest`, `WireLayouts` | As strict on bytes. Five names may differ, and `Schema` is pinned with and without its new component |
+| `ConcurrentUpsertTest`, `GraphCommandTest`, `SnapshotJobsTest`, `RequestOptionsTest`, `DifferentialTest`, `ErasureTest` | Stricter |
+| All others | As strict: new names and signatures, or extracted methods |
+
 ## Tests that had not been seen to fail
 
 An independent model undid each fix, or the line that carries it, and ran the tests. None needed a repair.
