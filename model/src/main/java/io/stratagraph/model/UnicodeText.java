@@ -9,16 +9,25 @@ public final class UnicodeText {
      * a question mark, which makes different values equal after their uniqueness was checked.
      */
     public static String requireWellFormed(String text) {
+        int index = findUnpairedSurrogate(text);
+        if (index >= 0) {
+            throw StratagraphException.invalidRequest(
+                    "A string has an unpaired UTF-16 surrogate at index=%d; was it cut inside a character?"
+                            .formatted(index));
+        }
+        return text;
+    }
+
+    /** Returns the index of the first unpaired surrogate in {@code text}, or -1. */
+    public static int findUnpairedSurrogate(String text) {
         for (int index = 0; index < text.length(); index++) {
             if (Character.isSurrogate(text.charAt(index))) {
                 if (!Character.isSupplementaryCodePoint(text.codePointAt(index))) {
-                    throw StratagraphException.invalidRequest(
-                            "A string has an unpaired UTF-16 surrogate at index=%d; was it cut inside a character?"
-                                    .formatted(index));
+                    return index;
                 }
                 index++;
             }
         }
-        return text;
+        return -1;
     }
 }

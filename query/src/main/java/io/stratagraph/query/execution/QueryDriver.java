@@ -104,8 +104,9 @@ public final class QueryDriver {
         if (plan.prefetchedIds().size() < (startsWithSearch ? 1 : 2)) {
             return createSource();
         }
-        CompletableFuture<?> records =
-                context.transaction.getPrefetchReader().readVertices(plan.prefetchedIds(), VertexQuery.LABEL);
+        CompletableFuture<?> records = context.transaction
+                .getPrefetchReader()
+                .readVertices(List.copyOf(plan.prefetchedIds()), VertexQuery.LABEL);
         return startsWithSearch ? createSource() : context.continueAfter(records, _ -> createSource());
     }
 

@@ -149,6 +149,14 @@ public final class Query {
         return hasArgumentStatements;
     }
 
+    public boolean isScript() {
+        return script != null;
+    }
+
+    public Map<String, ?> getBindings() {
+        return bindings;
+    }
+
     /** Returns the name of a binding for each of its uses in the script. */
     public List<String> getBindingUses() {
         return bindingUses;

@@ -14,16 +14,20 @@ import org.apache.tinkerpop.gremlin.process.traversal.util.ConnectiveP;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses the arguments that TinkerPop would misread. */
-final class StepArguments {
+public final class StepArguments {
     private static final Set<String> VALUE_SOURCES = Set.of("select", "constant", "sack", "V", "E");
     private static final Set<String> ACCESSORS = Set.of("by", "id", "label", "values", "unfold");
     private static final String FULL_TEXT_HINT = "Neptune#fts";
 
     private StepArguments() {}
 
+    public static boolean isFullTextHint(String text) {
+        return text.startsWith(FULL_TEXT_HINT);
+    }
+
     /** Refuses a name or a compared value with which Amazon Neptune starts a full-text search. As a plain comparison, it would find nothing. */
     static void checkNotFullTextHint(@Nullable Object argument) {
-        if (argument instanceof String text && text.startsWith(FULL_TEXT_HINT)) {
+        if (argument instanceof String text && isFullTextHint(text)) {
             throw StratagraphException.invalidRequest(
                     FULL_TEXT_HINT
                             + " is not supported; search a text index with g.call('search', ...), or compare with such a string through eq()");

@@ -2,6 +2,7 @@ package io.stratagraph.query.plan;
 
 import io.stratagraph.model.ElementId;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,7 @@ public record QueryPlan(
         boolean isMutating,
         PathMode pathMode,
         @Nullable Object initialSack,
-        List<ElementId> prefetchedIds,
+        Set<ElementId> prefetchedIds,
         Report report) {
     /** What the request returns for its last statement. */
     public enum Report {

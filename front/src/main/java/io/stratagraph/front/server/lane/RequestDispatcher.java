@@ -13,6 +13,7 @@ import io.stratagraph.front.server.request.RequestCompiler;
 import io.stratagraph.front.server.request.RequestMetrics;
 import io.stratagraph.front.server.request.RequestOptions;
 import io.stratagraph.front.server.request.RequestTable;
+import io.stratagraph.front.server.request.RequestTemplates;
 import io.stratagraph.front.server.request.Responder;
 import io.stratagraph.front.server.request.RunningQuery;
 import io.stratagraph.front.server.scheduling.AdmissionControl;
@@ -71,6 +72,7 @@ public final class RequestDispatcher {
     private final PauseDetector pauseDetector;
     private final StarvationDetector starvation;
     private final PlanCache plans = new PlanCache();
+    private final RequestTemplates templates;
     private final AdmissionControl admission = new AdmissionControl();
 
     /** The connection that had the most requests in progress when it last sent one. */
@@ -87,6 +89,7 @@ public final class RequestDispatcher {
         this.exemptOutput = memory.openAccount(null);
         this.readLoad = transactions.getReadLoad();
         this.defaultTimeoutMillis = defaultTimeout.toMillis();
+        this.templates = new RequestTemplates(defaultTimeoutMillis);
         this.metrics = new RequestMetrics(runtime.getMeterRegistry(), slowQueryThreshold);
         this.heavyQueries = new HeavyQueryScheduler(loop);
         this.executor = new QueryExecutor(transactions, metrics, heavyQueries);
@@ -100,6 +103,10 @@ public final class RequestDispatcher {
     /** Thread-safe. */
     RequestCompiler createCompiler(WireRequest message) {
         return new RequestCompiler(message, defaultTimeoutMillis);
+    }
+
+    RequestTemplates getTemplates() {
+        return templates;
     }
 
     /** Responds to the message of {@code compiler} through {@code responder}, exactly once. */

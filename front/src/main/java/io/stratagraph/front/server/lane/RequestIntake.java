@@ -2,6 +2,7 @@ package io.stratagraph.front.server.lane;
 
 import io.netty.buffer.ByteBuf;
 import io.stratagraph.front.memory.MemoryCharges;
+import io.stratagraph.front.server.driver.DriverProfile;
 import io.stratagraph.front.server.request.RequestCompiler;
 import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.query.language.QueryLimits;
@@ -13,6 +14,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes the messages of one connection, and passes them on in their order. Confined to the lane's loop. A large message
@@ -38,6 +40,13 @@ public final class RequestIntake {
 
     boolean isDecoding() {
         return !messages.isEmpty();
+    }
+
+    /** Returns the compiled form of the GraphBinary {@code content} if it matches a template and overtakes no other message. */
+    public @Nullable RequestCompiler tryBindMessage(ByteBuf content, DriverProfile driver) {
+        return isDecoding()
+                ? null
+                : connection.getLane().dispatcher().getTemplates().tryBindRequest(content, driver);
     }
 
     /** Runs {@code decoder}, which reads {@code content}, and then one of the receivers on the loop. */

@@ -5,6 +5,7 @@ import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.query.language.Query;
+import io.stratagraph.query.plan.QueryPlan;
 import io.stratagraph.query.plan.cache.PlanCache;
 import io.stratagraph.query.plan.cache.PreparedScript;
 import io.stratagraph.query.plan.compiler.Compilation;
@@ -33,6 +34,14 @@ public final class RequestCompiler {
     public RequestCompiler(WireRequest message, long defaultTimeoutMillis) {
         this.message = message;
         this.defaultTimeoutMillis = defaultTimeoutMillis;
+    }
+
+    /** Creates the compiler of a request whose stages have all run, and whose {@code message} needs no arguments. */
+    RequestCompiler(WireRequest message, Query query, RequestOptions options, QueryPlan plan) {
+        this(message, options.timeoutMillis());
+        this.query = query;
+        this.options = options;
+        this.compilation = new Compilation.Planned(plan);
     }
 
     public WireRequest getMessage() {

@@ -29,6 +29,7 @@ import io.stratagraph.front.server.lane.RequestDispatcher;
 import io.stratagraph.front.server.request.ClientError;
 import io.stratagraph.front.server.request.RequestCompiler;
 import io.stratagraph.front.server.request.Responder;
+import io.stratagraph.front.server.wire.GraphBinaryFormat;
 import io.stratagraph.front.server.wire.GraphSonFormat;
 import io.stratagraph.front.server.wire.PingMessages;
 import io.stratagraph.front.server.wire.RequestHeader;
@@ -194,6 +195,12 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
         UUID refusedId = connection.getLane().dispatcher().refuseBeforeDecoding(connection, format, message);
         if (refusedId != null) {
             new FrameResponder(format, refusedId, false, text, requestNumber).sendError(RequestDispatcher.OVERLOADED);
+            return;
+        }
+        RequestCompiler bound =
+                format instanceof GraphBinaryFormat ? connection.getIntake().tryBindMessage(message, driver) : null;
+        if (bound != null) {
+            dispatchRequest(context, format, bound, text, requestNumber);
             return;
         }
         connection

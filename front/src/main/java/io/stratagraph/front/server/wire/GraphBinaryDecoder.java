@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.stratagraph.front.server.driver.WireDates;
+import io.stratagraph.front.server.wire.GraphBinaryLiterals.Literal;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.StringCache;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.Order;
 import org.apache.tinkerpop.gremlin.structure.Direction;
@@ -56,6 +58,16 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
     static final Set<DataType> HEADER_TYPES =
             EnumSet.of(DataType.STRING, DataType.INT, DataType.LONG, DataType.BOOLEAN, DataType.UUID, DataType.MAP);
 
+    private static final Set<DataType> LITERAL_TYPES = EnumSet.of(
+            DataType.STRING,
+            DataType.INT,
+            DataType.LONG,
+            DataType.DOUBLE,
+            DataType.UUID,
+            DataType.DATE,
+            DataType.TIMESTAMP,
+            DataType.OFFSETDATETIME);
+
     private static final NettyBufferFactory BUFFER_FACTORY = new NettyBufferFactory();
     private static final @Nullable DataType[] TYPES_BY_CODE = new DataType[256];
     private static final int MAX_INITIAL_CAPACITY = 64;
@@ -68,10 +80,13 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
         }
     }
 
-    private final ByteReader input;
+    private ByteReader input;
     private final Set<DataType> acceptedTypes;
     private int depth;
     private int valueCount;
+
+    /** Returns the value to decode in place of a literal. */
+    private @Nullable Function<Literal, Object> literalVisitor;
 
     GraphBinaryDecoder(ByteBuf message, Set<DataType> acceptedTypes) {
         this.acceptedTypes = acceptedTypes;
@@ -79,6 +94,21 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
                 ? new ByteReader(
                         message.array(), message.arrayOffset() + message.readerIndex(), message.readableBytes())
                 : new ByteReader(ByteBufUtil.getBytes(message));
+    }
+
+    void setLiteralVisitor(Function<Literal, Object> visitor) {
+        literalVisitor = visitor;
+    }
+
+    /** Reads the bare value of {@code type} at {@code position} of the message's array. */
+    @Nullable
+    Object readLiteral(DataType type, int position) throws IOException {
+        input = new ByteReader(input.getBuffer(), position, input.getPosition() + input.getRemaining() - position);
+        return readBareValue(type);
+    }
+
+    int getPosition() {
+        return input.getPosition();
     }
 
     WireRequest decodeRequest() {
@@ -157,9 +187,12 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
         QueryLimits.checkValueCount(++valueCount);
         // The message and its arguments are two levels above the query.
         QueryLimits.checkDepth(depth++ - 2);
+        int start = input.getPosition();
         Object value = readBareValue(type);
         depth--;
-        return value;
+        return literalVisitor != null && value != null && LITERAL_TYPES.contains(type)
+                ? literalVisitor.apply(new Literal(type, start, input.getPosition(), value))
+                : value;
     }
 
     private @Nullable Object readBareValue(DataType type) throws IOException {

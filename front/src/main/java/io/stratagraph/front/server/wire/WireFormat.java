@@ -5,7 +5,6 @@ import io.stratagraph.front.server.driver.DriverArgumentCheck;
 import io.stratagraph.front.server.driver.DriverProfile;
 import java.io.IOException;
 import java.util.Collection;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes requests and encodes responses for one MIME type. Thread-safe. */
@@ -23,9 +22,8 @@ public interface WireFormat {
     /** Like the other overload, and refuses what {@code driver} has probably sent differently from what its program meant. */
     default WireRequest decodeRequest(ByteBuf message, DriverProfile driver) {
         WireRequest request = decodeRequest(message);
-        Map<?, ?> arguments =
-                DriverArgumentCheck.checkArguments(request.arguments(), driver, this instanceof GraphBinaryFormat);
-        return new WireRequest(request.id(), request.operation(), arguments, request.byteCount());
+        return request.withArguments(
+                DriverArgumentCheck.checkArguments(request.arguments(), driver, this instanceof GraphBinaryFormat));
     }
 
     /** Reads at most {@link RequestHeader#PREFIX_BYTES} of {@code input}, and no part of a query. Accepts any input, and consumes nothing. */

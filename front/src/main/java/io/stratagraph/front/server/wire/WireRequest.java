@@ -13,6 +13,10 @@ public record WireRequest(UUID id, String operation, Map<?, ?> arguments, int by
 
     public static final String PROFILE = "profile";
 
+    public WireRequest withArguments(Map<?, ?> newArguments) {
+        return new WireRequest(id, operation, newArguments, byteCount);
+    }
+
     public boolean isOperation(GraphOp graphOperation) {
         return arguments.get(Tokens.ARGS_GREMLIN) instanceof Bytecode bytecode && graphOperation.equals(bytecode);
     }

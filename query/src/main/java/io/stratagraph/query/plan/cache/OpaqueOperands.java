@@ -6,14 +6,18 @@ import io.stratagraph.query.language.PropertyFilters;
 import io.stratagraph.query.language.Query;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode.Instruction;
+import org.apache.tinkerpop.gremlin.process.traversal.Merge;
+import org.apache.tinkerpop.gremlin.structure.Direction;
 import org.apache.tinkerpop.gremlin.structure.T;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the arguments on whose values, unlike their types, no decision of the compiler depends: the ids of {@code V()}, the
- * operands of a {@code has()} that storage evaluates, and the id of a query's only {@code hasId()}. A rewrite that starts
- * to compare such values must remove them here.
+ * operands of a {@code has()} that storage evaluates, the id of a query's only {@code hasId()}, and the ids and property values
+ * that a step writes or merges by. A rewrite that starts to compare such values must remove them here.
  */
 final class OpaqueOperands {
     private final List<Object> operands = new ArrayList<>();
@@ -50,12 +54,33 @@ final class OpaqueOperands {
                 if (filter != null) {
                     filter.predicates().forEach(predicate -> operands.add(predicate.operand()));
                 }
+            } else if (name.equals("property") && arguments.length >= 2) {
+                addEntry(arguments[arguments.length - 2], arguments[arguments.length - 1]);
+            } else if (takesPropertyMap(name, arguments) && arguments[arguments.length - 1] instanceof Map<?, ?> map) {
+                map.forEach(this::addEntry);
             }
             for (Object argument : arguments) {
                 if (argument instanceof Bytecode child) {
                     visitTraversal(child, name.equals("or"));
                 }
             }
+        }
+    }
+
+    private static boolean takesPropertyMap(String name, Object[] arguments) {
+        return switch (name) {
+            case "mergeV", "mergeE", "property" -> arguments.length == 1;
+            case "option" -> arguments.length == 2 && (arguments[0] == Merge.onCreate || arguments[0] == Merge.onMatch);
+            default -> false;
+        };
+    }
+
+    /** A merge that has two different values for one key runs on the fallback, and so does its query with probes. */
+    private void addEntry(@Nullable Object key, @Nullable Object value) {
+        if (value != null && key instanceof String) {
+            operands.add(value);
+        } else if (value != null && (key == T.id || key instanceof Direction)) {
+            addIds(new Object[] {value});
         }
     }
 

@@ -1,5 +1,8 @@
 package io.stratagraph.query.plan.cache;
 
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.UnicodeText;
+import io.stratagraph.query.language.StepArguments;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
@@ -8,14 +11,18 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A binding whose value the compiler only copies into the plan. Its two <b>probes</b> are values of its type that no other
+ * A literal or a binding whose value the compiler only copies into the plan. Its two <b>probes</b> are values of its type that no other
  * parameter has: the plans for the first and for the second probes differ exactly where they hold parameters.
  *
- * @param index distinct among the parameters of a script
+ * @param index distinct among the parameters of a request
  */
-record Parameter(String name, Class<?> type, int index) {
+record Parameter(Class<?> type, int index) {
+    /** A longer string may exceed the size of an id. A character takes at most 3 bytes of UTF-8. */
+    private static final int MAX_STRING_LENGTH = ElementId.MAX_STRING_BYTES / 3;
+
     private static final int FIRST_PROBE_NUMBER = 1_234_567_000;
 
     private static final Map<Class<?>, IntFunction<Object>> PROBE_FACTORIES = Map.of(
@@ -29,6 +36,23 @@ record Parameter(String name, Class<?> type, int index) {
 
     static boolean supportsType(Class<?> type) {
         return PROBE_FACTORIES.containsKey(type);
+    }
+
+    /** Returns whether {@code value} has a type with probes, and passes every check that depends on more than its type. */
+    static boolean supportsValue(Object value) {
+        return supportsType(value.getClass()) && isUnrestricted(value);
+    }
+
+    /** Returns whether the compiler treats {@code value} exactly like a probe. */
+    boolean acceptsValue(@Nullable Object value) {
+        return value != null && value.getClass() == type && isUnrestricted(value);
+    }
+
+    private static boolean isUnrestricted(Object value) {
+        return !(value instanceof String text)
+                || (text.length() <= MAX_STRING_LENGTH
+                        && UnicodeText.findUnpairedSurrogate(text) < 0
+                        && !StepArguments.isFullTextHint(text));
     }
 
     /** {@code probeIndex} is 0 or 1. */

@@ -1,101 +1,222 @@
 package io.stratagraph.query.plan.cache;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.query.language.Query;
+import io.stratagraph.query.plan.QueryPlan;
+import io.stratagraph.query.plan.compiler.Compilation;
+import io.stratagraph.query.plan.compiler.QueryCompiler;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** A part of a plan as a function of the bindings. Only the records and collections that lead to a parameter are copied. */
-sealed interface PlanTemplate {
-    @Nullable
-    Object bindValue(Map<String, ?> bindings);
+/**
+ * A plan as a function of its {@link Parameter}s. Only the records and collections that lead to a parameter are copied, each
+ * once: the executor identifies some nodes by identity, so a part with two parents has them in every bound plan too.
+ */
+final class PlanTemplate {
+    private static final int NO_PART = -1;
 
-    /** A part without parameters, which all plans share. */
-    record Constant(@Nullable Object value) implements PlanTemplate {
-        @Override
-        public @Nullable Object bindValue(Map<String, ?> bindings) {
-            return value;
+    private enum Kind {
+        /** The value of a parameter. The next two kinds convert it. */
+        VALUE,
+        ID,
+        WIDENED_INTEGER,
+        LIST,
+        SET,
+        /** Its members are keys and values in turn. */
+        MAP,
+        RECORD
+    }
+
+    private static final List<Kind> CONVERSIONS = List.of(Kind.VALUE, Kind.ID, Kind.WIDENED_INTEGER);
+
+    /**
+     * How to build one object that depends on a parameter.
+     *
+     * @param members with null in place of those that depend on a parameter
+     * @param sources for each member, the index of the earlier part that builds it, or {@link #NO_PART}. For a conversion, the
+     *     index of its parameter
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Parts are never compared.
+    private record Part(
+            Kind kind,
+            @Nullable Object[] members,
+            int[] sources,
+            @Nullable Constructor<?> constructor) {}
+
+    /** Thrown if the two plans differ in anything but the probes. */
+    private static final class MismatchException extends Exception {
+        MismatchException() {
+            super(null, null, false, false);
         }
     }
 
-    /** The value of the parameter {@code name}, in the form that the plan holds. */
-    record Slot(String name, UnaryOperator<@Nullable Object> conversion) implements PlanTemplate {
-        private static final List<UnaryOperator<@Nullable Object>> CONVERSIONS = List.of(
-                value -> value,
-                ElementId::tryConvert,
-                value -> value instanceof Integer number ? (Object) number.longValue() : value);
+    private final List<Parameter> parameters;
+    private final QueryPlan probePlan;
 
-        @Override
-        public @Nullable Object bindValue(Map<String, ?> bindings) {
-            return conversion.apply(bindings.get(name));
-        }
-    }
+    /** Members precede their parents, so the last one is the plan. */
+    private final List<Part> parts = new ArrayList<>();
 
-    /** A record or a collection with a parameter among its descendants. */
-    record Composite(List<PlanTemplate> members, Function<@Nullable Object[], Object> factory) implements PlanTemplate {
-        @Override
-        public Object bindValue(Map<String, ?> bindings) {
-            @Nullable Object[] values = new Object[members.size()];
-            for (int index = 0; index < values.length; index++) {
-                values[index] = members.get(index).bindValue(bindings);
-            }
-            return factory.apply(values);
-        }
+    private PlanTemplate(List<Parameter> parameters, QueryPlan probePlan) {
+        this.parameters = parameters;
+        this.probePlan = probePlan;
     }
 
     /**
-     * Compares the corresponding parts of the plans for the {@code first} and the {@code second} probes. Returns null if
-     * they differ in anything but those probes.
+     * Compares the plans of one query with the {@code first} and with the {@code second} probes of {@code parameters}. Returns null if
+     * the executor does not run it, or if the plans differ in anything but those probes.
      */
     static @Nullable PlanTemplate tryDerive(
-            @Nullable Object first, @Nullable Object second, List<Parameter> parameters) {
+            Query first, Query second, List<Parameter> parameters, boolean withProperties) {
+        if (first.hasGeneratedLiteral()
+                || !first.hasStatements()
+                || !(QueryCompiler.compileQuery(first, withProperties)
+                        instanceof Compilation.Planned(QueryPlan firstPlan))
+                || !(QueryCompiler.compileQuery(second, withProperties)
+                        instanceof Compilation.Planned(QueryPlan secondPlan))) {
+            return null;
+        }
+        PlanTemplate template = new PlanTemplate(parameters, firstPlan);
+        try {
+            template.addPart(firstPlan, secondPlan, new IdentityHashMap<>());
+            return template;
+        } catch (MismatchException _) {
+            return null;
+        }
+    }
+
+    /** Returns whether each parameter accepts the one of {@code values} that has its index. */
+    boolean acceptsValues(@Nullable Object[] values) {
+        for (int index = 0; index < values.length; index++) {
+            if (!parameters.get(index).acceptsValue(values[index])) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the plan for {@code values}, which this template {@linkplain #acceptsValues accepts}. */
+    QueryPlan bindPlan(@Nullable Object[] values) {
+        if (parts.isEmpty()) {
+            return probePlan;
+        }
+        @Nullable Object[] built = new Object[parts.size()];
+        for (int index = 0; index < built.length; index++) {
+            Part part = parts.get(index);
+            built[index] = switch (part.kind) {
+                case VALUE, ID, WIDENED_INTEGER -> convertValue(part.kind, values[part.sources[0]]);
+                case LIST -> Arrays.asList(bindMembers(part, built));
+                case SET -> new LinkedHashSet<>(Arrays.asList(bindMembers(part, built)));
+                case MAP -> createMap(bindMembers(part, built));
+                case RECORD -> createRecord(Objects.requireNonNull(part.constructor), bindMembers(part, built));
+            };
+        }
+        return (QueryPlan) Objects.requireNonNull(built[built.length - 1]);
+    }
+
+    private static @Nullable Object[] bindMembers(Part part, @Nullable Object[] built) {
+        @Nullable Object[] members = part.members.clone();
+        for (int index = 0; index < members.length; index++) {
+            if (part.sources[index] != NO_PART) {
+                members[index] = built[part.sources[index]];
+            }
+        }
+        return members;
+    }
+
+    private static @Nullable Object convertValue(Kind conversion, @Nullable Object value) {
+        return switch (conversion) {
+            case ID -> ElementId.tryConvert(value);
+            case WIDENED_INTEGER -> value instanceof Integer number ? (Object) number.longValue() : value;
+            default -> value;
+        };
+    }
+
+    private static Object createMap(@Nullable Object[] keysAndValues) {
+        Map<@Nullable Object, @Nullable Object> map = LinkedHashMap.newLinkedHashMap(keysAndValues.length / 2);
+        for (int index = 0; index < keysAndValues.length; index += 2) {
+            map.put(keysAndValues[index], keysAndValues[index + 1]);
+        }
+        return map;
+    }
+
+    private static Object createRecord(Constructor<?> constructor, @Nullable Object[] components) {
+        try {
+            return constructor.newInstance(components);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("Cannot call constructor=" + constructor, e);
+        }
+    }
+
+    /** Returns the index of the part that builds {@code first}, or {@link #NO_PART} if that depends on no parameter. */
+    private int addPart(@Nullable Object first, @Nullable Object second, IdentityHashMap<Object, Integer> partIndexes)
+            throws MismatchException {
+        if (first == null && second == null) {
+            return NO_PART;
+        }
         if (first == null || second == null || first.getClass() != second.getClass()) {
-            return first == null && second == null ? new Constant(null) : null;
+            throw new MismatchException();
         }
         // Lambdas cannot be compared, and capture no opaque operand.
         if (first.getClass().isHidden() || first.equals(second)) {
-            return new Constant(first);
+            return NO_PART;
         }
-        if (first instanceof Record || first instanceof List || first instanceof Set) {
-            return tryDeriveComposite(first, second, parameters);
+        Integer knownIndex = partIndexes.get(first);
+        if (knownIndex != null) {
+            return knownIndex;
         }
-        for (Parameter parameter : parameters) {
-            for (UnaryOperator<@Nullable Object> conversion : Slot.CONVERSIONS) {
-                if (first.equals(conversion.apply(parameter.createProbe(0)))
-                        && second.equals(conversion.apply(parameter.createProbe(1)))) {
-                    return new Slot(parameter.name(), conversion);
+        Part part = switch (first) {
+            case Record _ -> deriveComposite(Kind.RECORD, first, second, partIndexes);
+            case List<?> _ -> deriveComposite(Kind.LIST, first, second, partIndexes);
+            case Set<?> _ -> deriveComposite(Kind.SET, first, second, partIndexes);
+            case Map<?, ?> _ -> deriveComposite(Kind.MAP, first, second, partIndexes);
+            default -> deriveConversion(first, second);
+        };
+        int partIndex = part != null && parts.add(part) ? parts.size() - 1 : NO_PART;
+        partIndexes.put(first, partIndex);
+        return partIndex;
+    }
+
+    private Part deriveConversion(Object first, Object second) throws MismatchException {
+        for (int index = 0; index < parameters.size(); index++) {
+            Parameter parameter = parameters.get(index);
+            for (Kind conversion : CONVERSIONS) {
+                if (first.equals(convertValue(conversion, parameter.createProbe(0)))
+                        && second.equals(convertValue(conversion, parameter.createProbe(1)))) {
+                    return new Part(conversion, new Object[0], new int[] {index}, null);
                 }
             }
         }
-        return null;
+        throw new MismatchException();
     }
 
-    private static @Nullable PlanTemplate tryDeriveComposite(Object first, Object second, List<Parameter> parameters) {
-        List<@Nullable Object> firstMembers = listMembers(first);
+    /** Returns null if no member depends on a parameter. */
+    private @Nullable Part deriveComposite(
+            Kind kind, Object first, Object second, IdentityHashMap<Object, Integer> partIndexes)
+            throws MismatchException {
+        @Nullable Object[] members = listMembers(first).toArray();
         List<@Nullable Object> secondMembers = listMembers(second);
-        if (firstMembers.size() != secondMembers.size()) {
-            return null;
+        if (members.length != secondMembers.size()) {
+            throw new MismatchException();
         }
-        List<PlanTemplate> members = new ArrayList<>();
-        for (int index = 0; index < firstMembers.size(); index++) {
-            PlanTemplate member = tryDerive(firstMembers.get(index), secondMembers.get(index), parameters);
-            if (member == null) {
-                return null;
-            }
-            members.add(member);
+        int[] sources = new int[members.length];
+        for (int index = 0; index < members.length; index++) {
+            sources[index] = addPart(members[index], secondMembers.get(index), partIndexes);
+            members[index] = sources[index] == NO_PART ? members[index] : null;
         }
-        return members.stream().allMatch(Constant.class::isInstance)
-                ? new Constant(first)
-                : new Composite(members, createFactory(first));
+        return Arrays.stream(sources).allMatch(source -> source == NO_PART)
+                ? null
+                : new Part(kind, members, sources, kind == Kind.RECORD ? findConstructor(first.getClass()) : null);
     }
 
     private static List<@Nullable Object> listMembers(Object composite) {
@@ -103,6 +224,10 @@ sealed interface PlanTemplate {
             return new ArrayList<>(items);
         }
         List<@Nullable Object> members = new ArrayList<>();
+        if (composite instanceof Map<?, ?> map) {
+            map.forEach((key, value) -> members.addAll(Arrays.asList(key, value)));
+            return members;
+        }
         for (RecordComponent component : composite.getClass().getRecordComponents()) {
             try {
                 members.add(component.getAccessor().invoke(composite));
@@ -113,25 +238,16 @@ sealed interface PlanTemplate {
         return members;
     }
 
-    private static Function<@Nullable Object[], Object> createFactory(Object composite) {
-        if (composite instanceof Collection) {
-            return composite instanceof Set
-                    ? values -> new LinkedHashSet<>(Arrays.asList(values))
-                    : values -> Arrays.asList(values);
-        }
-        Object[] types = Arrays.stream(composite.getClass().getRecordComponents())
+    private static Constructor<?> findConstructor(Class<?> recordClass) {
+        Object[] types = Arrays.stream(recordClass.getRecordComponents())
                 .map(RecordComponent::getType)
                 .toArray();
-        Constructor<?> constructor = Arrays.stream(composite.getClass().getConstructors())
+        Constructor<?> constructor = Arrays.stream(recordClass.getConstructors())
                 .filter(candidate -> Arrays.equals(candidate.getParameterTypes(), types))
                 .findFirst()
                 .orElseThrow();
-        return values -> {
-            try {
-                return constructor.newInstance(values);
-            } catch (ReflectiveOperationException e) {
-                throw new LinkageError("Cannot call constructor=" + constructor, e);
-            }
-        };
+        // This skips the access check of each call.
+        constructor.setAccessible(true);
+        return constructor;
     }
 }

@@ -3,14 +3,12 @@ package io.stratagraph.query.plan.cache;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.query.language.Query;
 import io.stratagraph.query.plan.QueryPlan;
-import io.stratagraph.query.plan.compiler.Compilation;
-import io.stratagraph.query.plan.compiler.QueryCompiler;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +20,15 @@ public final class PreparedScript {
     private static final int MAX_STRING_LENGTH = 256;
 
     private final Query query;
-    private final List<Parameter> parameters;
+    private final SequencedMap<String, Parameter> parameters;
     private final Map<String, Object> fixedBindings;
     private final PlanTemplate template;
 
     private PreparedScript(
-            Query query, List<Parameter> parameters, Map<String, Object> fixedBindings, PlanTemplate template) {
+            Query query,
+            SequencedMap<String, Parameter> parameters,
+            Map<String, Object> fixedBindings,
+            PlanTemplate template) {
         this.query = query;
         this.parameters = parameters;
         this.fixedBindings = fixedBindings;
@@ -42,19 +43,15 @@ public final class PreparedScript {
             return null;
         }
         try {
-            List<Parameter> parameters = findParameters(script, bindings);
+            SequencedMap<String, Parameter> parameters = findParameters(script, bindings);
             Query first = parseWithProbes(script, bindings, parameters, 0);
-            if (first.isMutating()
-                    || first.hasGeneratedLiteral()
-                    || !first.hasStatements()
-                    || !(QueryCompiler.compileQuery(first, true) instanceof Compilation.Planned(QueryPlan firstPlan))
-                    || !(QueryCompiler.compileQuery(parseWithProbes(script, bindings, parameters, 1), true)
-                            instanceof Compilation.Planned(QueryPlan secondPlan))) {
+            if (first.isMutating()) {
                 return null;
             }
-            PlanTemplate template = PlanTemplate.tryDerive(firstPlan, secondPlan, parameters);
+            PlanTemplate template = PlanTemplate.tryDerive(
+                    first, parseWithProbes(script, bindings, parameters, 1), List.copyOf(parameters.values()), true);
             Map<String, Object> fixedBindings = new HashMap<>(bindings);
-            parameters.forEach(parameter -> fixedBindings.remove(parameter.name()));
+            fixedBindings.keySet().removeAll(parameters.keySet());
             return template == null ? null : new PreparedScript(first, parameters, fixedBindings, template);
         } catch (StratagraphException | IllegalArgumentException e) {
             // The script is invalid, or rejects a probe. Compiling it with the request's own bindings tells which.
@@ -69,18 +66,22 @@ public final class PreparedScript {
 
     /** Returns the plan for the {@code bindings} with which this script was found. */
     public QueryPlan bindPlan(Map<String, ?> bindings) {
-        return (QueryPlan) Objects.requireNonNull(template.bindValue(bindings));
+        return template.bindPlan(selectValues(bindings));
     }
 
     boolean acceptsBindings(Map<String, ?> bindings) {
-        for (Parameter parameter : parameters) {
-            Object value = bindings.get(parameter.name());
-            if (value == null || value.getClass() != parameter.type()) {
-                return false;
-            }
-        }
-        return bindings.size() == parameters.size() + fixedBindings.size()
+        return template.acceptsValues(selectValues(bindings))
+                && bindings.size() == parameters.size() + fixedBindings.size()
                 && bindings.entrySet().containsAll(fixedBindings.entrySet());
+    }
+
+    private @Nullable Object[] selectValues(Map<String, ?> bindings) {
+        @Nullable Object[] values = new Object[parameters.size()];
+        int index = 0;
+        for (String name : parameters.keySet()) {
+            values[index++] = bindings.get(name);
+        }
+        return values;
     }
 
     private static boolean isSmallScalar(@Nullable Object value) {
@@ -89,27 +90,29 @@ public final class PreparedScript {
                 : value instanceof Boolean || (value != null && Parameter.supportsType(value.getClass()));
     }
 
-    private static List<Parameter> findParameters(String script, Map<String, ?> bindings) {
-        List<Parameter> parameters = new ArrayList<>();
+    private static SequencedMap<String, Parameter> findParameters(String script, Map<String, ?> bindings) {
+        SequencedMap<String, Parameter> parameters = new LinkedHashMap<>();
         bindings.forEach((name, value) -> {
-            if (Parameter.supportsType(value.getClass())) {
-                parameters.add(new Parameter(name, value.getClass(), parameters.size()));
+            if (Parameter.supportsValue(value)) {
+                parameters.put(name, new Parameter(value.getClass(), parameters.size()));
             }
         });
         Query query = parseWithProbes(script, bindings, parameters, 0);
         List<Object> operands = OpaqueOperands.listOperands(query);
-        parameters.removeIf(parameter -> Collections.frequency(query.getBindingUses(), parameter.name())
-                != Collections.frequency(operands, parameter.createProbe(0)));
+        parameters
+                .entrySet()
+                .removeIf(entry -> Collections.frequency(query.getBindingUses(), entry.getKey())
+                        != Collections.frequency(operands, entry.getValue().createProbe(0)));
         // A literal that equals the first probe could make up for a use that is not opaque.
         List<Object> secondOperands = OpaqueOperands.listOperands(parseWithProbes(script, bindings, parameters, 1));
-        parameters.removeIf(parameter -> secondOperands.contains(parameter.createProbe(0)));
+        parameters.values().removeIf(parameter -> secondOperands.contains(parameter.createProbe(0)));
         return parameters;
     }
 
     private static Query parseWithProbes(
-            String script, Map<String, ?> bindings, List<Parameter> parameters, int probeIndex) {
+            String script, Map<String, ?> bindings, SequencedMap<String, Parameter> parameters, int probeIndex) {
         Map<String, Object> probes = new HashMap<>(bindings);
-        parameters.forEach(parameter -> probes.put(parameter.name(), parameter.createProbe(probeIndex)));
+        parameters.forEach((name, parameter) -> probes.put(name, parameter.createProbe(probeIndex)));
         return Query.fromScript(script, probes);
     }
 }

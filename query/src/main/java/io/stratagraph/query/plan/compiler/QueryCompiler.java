@@ -130,7 +130,7 @@ public final class QueryCompiler {
             plans.add(buildStatement(
                     steps, isLast ? suffix : Plans.concatenate(suffix, List.of(new Discard())), resultKeys));
         }
-        return new QueryPlan(plans, isMutating, features.getPathMode(), initialSack, List.copyOf(literalIds), report);
+        return new QueryPlan(plans, isMutating, features.getPathMode(), initialSack, literalIds, report);
     }
 
     private List<PlanNode> buildStatement(List<Instruction> steps, List<PlanNode> suffix, KeyDemand resultKeys) {

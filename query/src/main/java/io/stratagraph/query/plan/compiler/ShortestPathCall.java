@@ -67,7 +67,7 @@ public final class ShortestPathCall {
     /** Returns the plan of a query that consists of the call. */
     public static QueryPlan planCall(Map<?, ?> parameters) {
         List<PlanNode> nodes = new ShortestPathCall(parameters).buildNodes();
-        return new QueryPlan(List.of(nodes), false, PathMode.NONE, null, List.of(), QueryPlan.Report.RESULTS);
+        return new QueryPlan(List.of(nodes), false, PathMode.NONE, null, Set.of(), QueryPlan.Report.RESULTS);
     }
 
     /** Translates {@code call}, and consumes its {@code with} modulators from {@code steps}. */

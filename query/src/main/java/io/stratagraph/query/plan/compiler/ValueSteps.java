@@ -11,6 +11,7 @@ import io.stratagraph.query.plan.PlanNode.Range;
 import io.stratagraph.query.plan.PlanNode.ReadProperties;
 import io.stratagraph.query.plan.PlanNode.Test;
 import io.stratagraph.query.plan.PlanNode.Unfold;
+import io.stratagraph.query.plan.value.ConstantFunction;
 import io.stratagraph.query.plan.value.PropertyView;
 import io.stratagraph.query.plan.value.Reduction;
 import io.stratagraph.query.plan.value.Values;
@@ -60,7 +61,7 @@ final class ValueSteps {
     }
 
     static PlanNode createConstant(@Nullable Object constant) {
-        return new Compute("constant", _ -> constant, true);
+        return new Compute("constant", new ConstantFunction(constant), true);
     }
 
     static PlanNode createColumn(Column column) {

@@ -88,6 +88,18 @@ class PlanCacheTest {
         assertThat(cache.findScript(script, Map.of("y", 1))).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Neptune#fts a", "\ud800"})
+    void leavesAStringThatTheCompilerRefusesToIt(String refused) {
+        String script = "g.V().has('name', x)";
+        assertThat(prepareScript(script, Map.of("x", "a"))).isNotNull();
+        assertThat(cache.findScript(script, Map.of("x", refused))).isNull();
+        // A refused string that recurs must not become the sample of a plan either.
+        for (int count = 0; count < 4 * PlanCache.FIRST_MISS_LIMIT; count++) {
+            assertThat(cache.findScript(script, Map.of("x", refused))).isNull();
+        }
+    }
+
     @Test
     void evictsTheLeastRecentScript() {
         assertThat(prepareScript("g.V()", Map.of())).isNotNull();
