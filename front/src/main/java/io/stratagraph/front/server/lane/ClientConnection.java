@@ -314,9 +314,13 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter impleme
         }
     }
 
-    /** A response then waits half a send interval on average, like each of its request's hops. */
+    /**
+     * A response waits half a send interval on average, like each of its request's hops. The interval also grows with the requests
+     * in progress, since a saturated lane delays them by more than the flushes that it saves would.
+     */
     private long getFlushIntervalNanos() {
-        return Math.clamp(lane.sendIntervalNanos().getAsLong(), MIN_FLUSH_INTERVAL_NANOS, MAX_FLUSH_INTERVAL_NANOS);
+        long loadIntervalNanos = MIN_FLUSH_INTERVAL_NANOS * lane.dispatcher().getForegroundCount() / BUSY_REQUEST_COUNT;
+        return Math.min(Math.max(lane.sendIntervalNanos().getAsLong(), loadIntervalNanos), MAX_FLUSH_INTERVAL_NANOS);
     }
 
     private void flush() {
