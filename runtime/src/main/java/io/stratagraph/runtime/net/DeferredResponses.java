@@ -1,8 +1,8 @@
 package io.stratagraph.runtime.net;
 
 import io.stratagraph.runtime.EventLoop;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +13,10 @@ final class DeferredResponses {
     private static final long MAX_BYTES = 8 << 20;
 
     private final EventLoop loop;
-    private final SequencedSet<Delivery> deliveries = new LinkedHashSet<>();
+
+    /** Oldest first. The first is pending; a later one may have been delivered, since the classes overtake each other. */
+    private final Queue<Delivery> deliveries = new ArrayDeque<>();
+
     private long byteCount;
 
     DeferredResponses(EventLoop loop) {
@@ -26,7 +29,7 @@ final class DeferredResponses {
         byteCount += response.payload().getRemaining();
         loop.execute(call.header.workClass(), delivery);
         while (byteCount > MAX_BYTES) {
-            deliveries.getFirst().run();
+            deliveries.element().run();
         }
     }
 
@@ -48,7 +51,9 @@ final class DeferredResponses {
             call = null;
             response = null;
             if (receiver != null && delivered != null) {
-                deliveries.remove(this);
+                while (!deliveries.isEmpty() && deliveries.element().call == null) {
+                    deliveries.remove();
+                }
                 byteCount -= delivered.payload().getRemaining();
                 receiver.acceptResponse(delivered);
             }
