@@ -367,12 +367,18 @@ public final class TransactionManager {
 
         private void runAttempt(GraphTransaction transaction) {
             long startNanos = loop.getNanos();
-            CompletableFuture<T> planned = Futures.callSafely(() -> body.apply(transaction))
-                    .thenCompose(value -> transaction.planUpsertConditions().thenApply(_ -> value));
+            CompletableFuture<T> executed = Futures.callSafely(() -> body.apply(transaction));
+            CompletableFuture<T> planned = transaction.isReadOnly()
+                    ? executed
+                    : executed.thenCompose(
+                            value -> transaction.planUpsertConditions().thenApply(_ -> value));
             planned.whenComplete((value, error) -> {
                 if (error != null) {
                     rollBack(transaction);
                     handleFailure(Futures.unwrap(error));
+                } else if (transaction.isReadOnly()) {
+                    recordReads(transaction);
+                    result.complete(value);
                 } else if (contendedWrites.enqueueIfContended(this, transaction, startNanos)) {
                     rollBack(transaction);
                 } else {

@@ -11,11 +11,13 @@ import io.stratagraph.query.language.TransactionControl;
 import io.stratagraph.query.plan.QueryPlan;
 import io.stratagraph.query.plan.compiler.Compilation;
 import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.Futures;
 import io.stratagraph.transaction.GraphTransaction;
 import io.stratagraph.transaction.IdempotencyKey;
 import io.stratagraph.transaction.TransactionManager;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 
 /**
@@ -106,20 +108,25 @@ public final class QueryExecutor {
             QueryRequest request, GraphTransaction transaction, ResultStream stream) {
         request.state().startAttempt(transaction, request.options().idempotencyKey() != null);
         transaction.setIsolation(request.options().isolation());
-        return startQuery(request, transaction, stream)
-                .whenComplete((_, failure) -> stream.stopStreaming(failure != null))
-                .thenApply(_ -> {
-                    request.state().chargeTransaction();
-                    return stream;
-                });
+        HeavyQueryScheduler.Query tasks =
+                request.compilation() instanceof Compilation.Planned ? heavyQueries.openQuery(request.context()) : null;
+        return startQuery(request, transaction, stream).handle((_, failure) -> {
+            if (tasks != null) {
+                tasks.close();
+            }
+            stream.stopStreaming(failure != null);
+            if (failure != null) {
+                throw new CompletionException(Futures.unwrap(failure));
+            }
+            request.state().chargeTransaction();
+            return stream;
+        });
     }
 
     private CompletableFuture<Void> startQuery(
             QueryRequest request, GraphTransaction transaction, ResultStream stream) {
         if (request.compilation() instanceof Compilation.Planned(QueryPlan plan)) {
-            HeavyQueryScheduler.Query tasks = heavyQueries.openQuery(request.context());
-            return QueryDriver.start(plan, transaction, loop, request.context(), stream)
-                    .whenComplete((_, _) -> tasks.close());
+            return QueryDriver.start(plan, transaction, loop, request.context(), stream);
         }
         Compilation.Fallback fallback = (Compilation.Fallback) request.compilation();
         metrics.recordFallback(fallback.step());
