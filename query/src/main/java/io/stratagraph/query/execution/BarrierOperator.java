@@ -30,6 +30,11 @@ abstract class BarrierOperator implements Operator {
     /** Consumes row {@code index} of {@code rows}. It must not keep {@code operands}. */
     abstract void addRow(TraverserBatch rows, int index, @Nullable Object[] operands);
 
+    /** Consumes all {@code rows} and returns true if the step has a cheaper way to do that than row by row. */
+    boolean tryAddBatch(TraverserBatch rows) {
+        return false;
+    }
+
     /** Returns the output, after the last row. */
     abstract Operator finishInput();
 
@@ -51,6 +56,7 @@ abstract class BarrierOperator implements Operator {
                 }
                 operands = Operands.start(scope, operandPlans, rows);
                 context.recordWork(rows.size());
+                position = tryAddBatch(rows) ? rows.size() : 0;
             }
             if (!consumeBatch(Objects.requireNonNull(operands))) {
                 return null;

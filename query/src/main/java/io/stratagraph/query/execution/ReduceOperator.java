@@ -23,7 +23,23 @@ final class ReduceOperator extends BarrierOperator {
 
     @Override
     void addRow(TraverserBatch rows, int index, @Nullable Object[] operands) {
-        int invocation = rows.getInvocation(index);
+        Reduction.Accumulator accumulator = getAccumulator(rows.getInvocation(index));
+        if (reduction == Reduction.FOLD) {
+            scope.retainValue(rows.getValue(index), Long.BYTES * Math.min(rows.getBulk(index), 1L << 40));
+        }
+        accumulator.addValue(reduction == Reduction.COUNT ? null : rows.getValue(index), rows.getBulk(index));
+    }
+
+    @Override
+    boolean tryAddBatch(TraverserBatch rows) {
+        boolean isCounted = reduction == Reduction.COUNT && rows.hasOnlyValues();
+        if (isCounted) {
+            getAccumulator(0).addValue(null, rows.size());
+        }
+        return isCounted;
+    }
+
+    private Reduction.Accumulator getAccumulator(int invocation) {
         while (accumulators.size() <= invocation) {
             accumulators.add(null);
         }
@@ -33,10 +49,7 @@ final class ReduceOperator extends BarrierOperator {
             accumulators.set(invocation, accumulator);
             scope.changeMemory(invocation == 0 ? 0 : ACCUMULATOR_BYTES);
         }
-        if (reduction == Reduction.FOLD) {
-            scope.retainValue(rows.getValue(index), Long.BYTES * Math.min(rows.getBulk(index), 1L << 40));
-        }
-        accumulator.addValue(reduction == Reduction.COUNT ? null : rows.getValue(index), rows.getBulk(index));
+        return accumulator;
     }
 
     @Override

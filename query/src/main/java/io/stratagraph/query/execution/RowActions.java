@@ -1,10 +1,12 @@
 package io.stratagraph.query.execution;
 
+import io.stratagraph.model.ElementId;
 import io.stratagraph.query.execution.batch.PathNode;
 import io.stratagraph.query.execution.batch.TraverserBatch;
 import io.stratagraph.query.plan.PlanNode;
 import io.stratagraph.query.plan.PlanNode.Combine;
 import io.stratagraph.query.plan.PlanNode.Detach;
+import io.stratagraph.query.plan.PlanNode.Identify;
 import io.stratagraph.query.plan.PlanNode.Label;
 import io.stratagraph.query.plan.PlanNode.Lookup;
 import io.stratagraph.query.plan.PlanNode.Test;
@@ -70,7 +72,31 @@ final class RowActions {
                                 sack);
                     }
                 };
+            case Identify _ -> createIdentification(createMove(ScalarSteps.compileStep(scope, node)));
             default -> createMove(ScalarSteps.compileStep(scope, node));
+        };
+    }
+
+    /** Returns {@code id()}, which takes the ids of a batch of vertices without making a value of each vertex. */
+    private static RowOperator.Action createIdentification(RowOperator.Action rowAction) {
+        return new RowOperator.Action() {
+            @Override
+            public void processRow(TraverserBatch rows, int index, @Nullable Object[] operands, TraverserBatch output) {
+                rowAction.processRow(rows, index, operands, output);
+            }
+
+            @Override
+            public @Nullable TraverserBatch tryProcessBatch(TraverserBatch rows) {
+                TraverserBatch output = new TraverserBatch(rows.size());
+                for (int index = 0; index < rows.size(); index++) {
+                    ElementId id = rows.findVertexId(index);
+                    if (id == null) {
+                        return null;
+                    }
+                    output.addMove(rows, index, id.toValue());
+                }
+                return output;
+            }
         };
     }
 

@@ -250,7 +250,8 @@ public final class TraverserBatch {
         return output;
     }
 
-    private boolean hasOnlyValues() {
+    /** Returns whether every row is one traverser of invocation 0, without a path or a sack. */
+    public boolean hasOnlyValues() {
         return invocations == null && bulks == null && paths == null && sacks == null;
     }
 
