@@ -1,5 +1,6 @@
 package io.stratagraph.transaction.read;
 
+import io.stratagraph.protocol.storage.ReadBatchEncoder;
 import io.micrometer.core.instrument.Counter;
 import io.stratagraph.model.SlotTable;
 import io.stratagraph.protocol.cluster.ClusterView;
@@ -33,6 +34,10 @@ public final class ReadBatcher implements ReadLoad {
     static final int MAX_WAITING_READ_COUNT = 4096;
 
     final KeySplitter keySplitter = new KeySplitter();
+
+    /** Serves all queues, since one encoder per partition would not stay in the processor's cache. */
+    final ReadBatchEncoder encoder = new ReadBatchEncoder();
+
 
     private final NodeRuntime runtime;
     private final ClusterView view;
