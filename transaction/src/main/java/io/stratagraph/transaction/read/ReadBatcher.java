@@ -1,16 +1,14 @@
 package io.stratagraph.transaction.read;
 
-import io.stratagraph.protocol.storage.ReadBatchEncoder;
 import io.micrometer.core.instrument.Counter;
 import io.stratagraph.model.SlotTable;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.PartitionRouter;
 import io.stratagraph.protocol.cluster.ReadPolicy;
-import io.stratagraph.protocol.storage.ReadBatch;
+import io.stratagraph.protocol.storage.ReadBatchEncoder;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadRequest;
 import io.stratagraph.protocol.storage.ReadResult;
-import io.stratagraph.protocol.storage.TemplateCache;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.work.RequestContext;
@@ -38,13 +36,12 @@ public final class ReadBatcher implements ReadLoad {
     /** Serves all queues, since one encoder per partition would not stay in the processor's cache. */
     final ReadBatchEncoder encoder = new ReadBatchEncoder();
 
-
     private final NodeRuntime runtime;
     private final ClusterView view;
     private final ReadPolicy policy;
     private final Counter resendCounter;
     private final PacedReads pacedReads;
-    private final TemplateCache<ReadOperation, byte[]> templates = new TemplateCache<>();
+    private final RecentTemplates templates = new RecentTemplates();
 
     /** The key is {@code 2 * p} for the short reads of partition {@code p}, and one more for its background reads. */
     private final Int2ObjectMap<ReadQueue> queues = new Int2ObjectLinkedOpenHashMap<>();
@@ -118,12 +115,7 @@ public final class ReadBatcher implements ReadLoad {
 
     /** Returns the template of {@code operation}, which has no keys. */
     byte[] getTemplate(ReadOperation operation) {
-        byte[] template = templates.find(operation);
-        if (template == null) {
-            template = ReadBatch.encodeTemplate(operation);
-            templates.put(operation, template, template.length);
-        }
-        return template;
+        return templates.getTemplate(operation);
     }
 
     EventLoop getLoop() {
