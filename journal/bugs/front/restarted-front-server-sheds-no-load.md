@@ -29,12 +29,12 @@ queue that reports no delay, such as a log's. The cost of the chosen rule is tha
 
 ## Result
 
-A new lane with one storage loop per node and without the optimizing compiler, offered 3,500 two-hop reads a second for 15 s. One run each, on a busy host:
+A new lane with one storage loop per node and without the optimizing compiler, offered 3,500 two-hop reads a second for 15 s. On a busy host:
 
 | | Capacity per second | Answers within 1 s, per second after the fifth | Slowest response |
 | --- | --- | --- | --- |
 | Release 0.3.0 | 1,801 | 0 | 5.3 s |
-| Both changes | 1,522 | 1,333 to 2,385 | 1.3 s |
+| Both changes, two runs | 1,522; 2,015 | 1,333 to 2,385; 2,171 to 2,912 | 1.3 s; 2.2 s |
 
 The two were not run separately on real processes, and the rule for outages has only simulated tests. A closed connection already cancelled its requests; only the
 [queue of a contended vertex](../transaction/counter-commits-one-increment-at-a-time.md) went on with them.

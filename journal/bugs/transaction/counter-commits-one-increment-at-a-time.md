@@ -22,7 +22,7 @@ Cells are the p99 in ms, or in italics the increments that succeeded if some fai
 A lane also remembers the vertex for two of its turns, instead of 200 ms. That changes nothing above; at 48 and 80 lanes it lowers the p99 from 4,812 and 5,657 ms to 3,098 and 5,049.
 
 On real processes with one lane and 64 clients, one run each on a busy host: 254 increments a second at 31 per commit, against 13 at 1.0. Sixty-four separate counters reached 317 and 310,
-so the clients' concurrency is now the limit there.
+so the clients' concurrency is now the limit there. Two front servers of two lanes, offered 1,000 a second for 15 s, committed all 15,000, the slowest in 1.0 s.
 
 A request is refused at once if the queued requests of its group need over half of its remaining time. The other half is a margin, since a request
 with under 500 ms left runs alone and would slow the queue further. With requests that share no batch, 95% of the refusals took under 75 ms.
