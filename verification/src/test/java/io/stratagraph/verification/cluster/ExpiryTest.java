@@ -14,6 +14,7 @@ import io.stratagraph.protocol.admin.Json;
 import io.stratagraph.protocol.admin.SchemaReport;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.verification.cluster.TestCluster.CommandResult;
+import io.stratagraph.verification.faults.cluster.ProcessSignals;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
@@ -125,7 +126,7 @@ class ExpiryTest {
         NodeAddress endpoint = cluster.getEndpoint(0);
         try (Socket drop = new Socket(endpoint.host(), endpoint.port());
                 Socket apply = new Socket(endpoint.host(), endpoint.port())) {
-            signalFirstFrontServer("STOP");
+            ProcessSignals.pauseProcess(cluster.getCluster().getNode("front1").pid());
             try {
                 sendAndDisconnect(
                         drop,
@@ -139,7 +140,8 @@ class ExpiryTest {
                                         "expiry: [{element: vertex, label: kept, property: at, after: 30d}]", "test"),
                                 ApplyOptions.KEEP_EXISTING));
             } finally {
-                signalFirstFrontServer("CONT");
+                ProcessSignals.resumeProcess(
+                        cluster.getCluster().getNode("front1").pid());
             }
             assertThat(drop.getInputStream()).isEmpty();
             assertThat(apply.getInputStream()).isEmpty();
@@ -149,13 +151,6 @@ class ExpiryTest {
 
         assertThat(cluster.runSuccessfully("schema", "show")).isEqualTo(expectedSchema);
         assertThat(runQuery("g.V('kept').property('generation', 2).count()")).containsExactly("1");
-    }
-
-    private static void signalFirstFrontServer(String signal) throws Exception {
-        assertThat(cluster.getCluster().getNode("front1").pid()).isPositive();
-        String command = "kill -%s %d"
-                .formatted(signal, cluster.getCluster().getNode("front1").pid());
-        assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
     }
 
     private static <Q> void sendAndDisconnect(Socket socket, AdminMethod<Q, ?> method, Q request) throws IOException {

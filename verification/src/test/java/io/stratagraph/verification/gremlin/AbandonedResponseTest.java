@@ -5,8 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.verification.cluster.TestCluster;
-import io.stratagraph.verification.faults.cluster.Commands;
-import java.io.IOException;
+import io.stratagraph.verification.faults.cluster.ProcessSignals;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
@@ -69,12 +68,13 @@ class AbandonedResponseTest {
                 client.sendScript("g.inject(5)");
                 client.readFinalMessageId();
             }
-            sendSignal("STOP");
+            ProcessSignals.pauseProcess(cluster.getCluster().getNode("front1").pid());
             try {
                 client.sendScript("g.inject(5)");
                 Thread.sleep(1_000);
             } finally {
-                sendSignal("CONT");
+                ProcessSignals.resumeProcess(
+                        cluster.getCluster().getNode("front1").pid());
             }
             observer.sendScript(ENDLESS_READ.formatted(500));
             observer.readFinalMessageId();
@@ -170,14 +170,5 @@ class AbandonedResponseTest {
                     .hasMessageStartingWith(expectedPrefix);
             assertThat(client.submitScript("g.inject(4)")).containsExactly(4);
         }
-    }
-
-    private static void sendSignal(String signal) throws IOException, InterruptedException {
-        Commands.runTool(
-                "sh",
-                "-c",
-                "kill -s %s %d"
-                        .formatted(
-                                signal, cluster.getCluster().getNode("front1").pid()));
     }
 }

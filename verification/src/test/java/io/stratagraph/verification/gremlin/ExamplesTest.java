@@ -7,6 +7,7 @@ import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.server.local.LocalNode;
 import io.stratagraph.verification.cluster.TestCluster;
+import io.stratagraph.verification.faults.cluster.ProcessSignals;
 import java.io.BufferedReader;
 import java.io.File;
 import java.nio.file.Files;
@@ -172,23 +173,17 @@ class ExamplesTest {
         try (WebSocketProbe first = new WebSocketProbe(stickyAddress, "test");
                 WebSocketProbe second = new WebSocketProbe(stickyAddress, "test")) {
             assertThat(first.submit("session", "g.tx().begin(); g.addV()")).isEqualTo(WebSocketProbe.OK);
-            signalFrontServers("STOP");
+            for (LocalNode front : cluster.getCluster().getNodes(NodeRole.FRONT)) {
+                ProcessSignals.pauseProcess(front.pid());
+            }
             Thread.sleep(Duration.ofSeconds(3));
-            signalFrontServers("CONT");
+            for (LocalNode front : cluster.getCluster().getNodes(NodeRole.FRONT)) {
+                ProcessSignals.resumeProcess(front.pid());
+            }
 
             assertThat(second.submit("session", "g.tx().commit()")).isEqualTo(WebSocketProbe.OK);
         }
         assertThat(HttpProbe.of(cluster.getEndpoint(0)).query("g.V().count()").toString())
                 .isEqualTo("[1]");
-    }
-
-    private static void signalFrontServers(String signal) throws Exception {
-        for (LocalNode front : cluster.getCluster().getNodes(NodeRole.FRONT)) {
-            assertThat(front.pid()).isPositive();
-            assertThat(new ProcessBuilder("sh", "-c", "kill -%s %d".formatted(signal, front.pid()))
-                            .start()
-                            .waitFor())
-                    .isZero();
-        }
     }
 }

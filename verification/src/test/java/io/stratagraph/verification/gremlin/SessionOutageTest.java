@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.verification.cluster.TestCluster;
-import io.stratagraph.verification.faults.cluster.Commands;
+import io.stratagraph.verification.faults.cluster.ProcessSignals;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -27,14 +27,15 @@ class SessionOutageTest {
                 WebSocketProbe other = new WebSocketProbe(cluster.getEndpoint(1), "test")) {
             assertThat(owner.submit("transfer", "g.tx().begin(); g.addV('debit').count()"))
                     .isEqualTo(OK);
-            signalStorageNode(cluster, "STOP");
+            ProcessSignals.pauseProcess(cluster.getCluster().getNode("storage1").pid());
             try {
                 assertThat(other.submit("transfer", "g.with('evaluationTimeout', 500).addV('credit').count()"))
                         .startsWith("RETRYABLE: ");
                 // The first attempt to record the failure started before the error, and times out after 5 s.
                 Thread.sleep(2_000);
             } finally {
-                signalStorageNode(cluster, "CONT");
+                ProcessSignals.resumeProcess(
+                        cluster.getCluster().getNode("storage1").pid());
             }
             while (!owner.submit("probe", "g.addV('probe').count()").equals(OK)) {
                 Thread.sleep(100);
@@ -49,14 +50,5 @@ class SessionOutageTest {
 
             assertThat(owner.submit("transfer", "g.tx().commit()")).startsWith("RETRYABLE: ");
         }
-    }
-
-    private static void signalStorageNode(TestCluster cluster, String signal) throws Exception {
-        Commands.runTool(
-                "sh",
-                "-c",
-                "kill -s %s %d"
-                        .formatted(
-                                signal, cluster.getCluster().getNode("storage1").pid()));
     }
 }

@@ -24,7 +24,6 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 
@@ -266,7 +265,7 @@ public final class ClusterUnderTest implements Deployment, AutoCloseable {
         Commands.runTool("rm", "-rf", getSavedDisk(name));
         sendSignal("STOP", List.of(name));
         try {
-            waitUntilStopped(launcher.getNode(name).pid());
+            ProcessSignals.waitUntilStopped(launcher.getNode(name).pid());
             Commands.runTool(
                     "cp", "-a", "--sparse=always", getDataDirectory(name).toString(), getSavedDisk(name));
         } finally {
@@ -338,24 +337,5 @@ public final class ClusterUnderTest implements Deployment, AutoCloseable {
 
     private String getSavedDisk(String name) {
         return getDataDirectory(name) + ".saved";
-    }
-
-    /** A thread finishes its system call before it stops, and may still change files until then. */
-    private static void waitUntilStopped(long pid) throws IOException, InterruptedException {
-        try (Stream<Path> threads = Files.list(Path.of("/proc/" + pid + "/task"))) {
-            for (Path thread : threads.toList()) {
-                while (isThreadRunning(thread)) {
-                    Thread.sleep(1);
-                }
-            }
-        }
-    }
-
-    private static boolean isThreadRunning(Path thread) {
-        try {
-            return Files.readString(thread.resolve("stat")).matches("(?s).*\\) [RSD] .*");
-        } catch (IOException e) {
-            return false;
-        }
     }
 }
