@@ -23,6 +23,7 @@
         <!-- The other files that the README and the manual link to. -->
         <include>CONTRIBUTING.md</include>
         <include>journal/**</include>
+        <include>verification/recorded-costs.txt</include>
         <include>bench/fraud-queries/README.md</include>
         <include>bench/src/main/java/io/stratagraph/bench/traffic/*Queries.java</include>
         <include>bench/src/main/resources/**/*.txt</include>
