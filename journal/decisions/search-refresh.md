@@ -32,6 +32,10 @@ the searching write T. The refresh sees U, so T follows U in the serial order. I
 transaction id wins, which may put T before U. So T also validates and locks the keys that it writes, and ties with nothing that conflicts with it.
 The simulator orders a tie by the time of confirmation. Without those locks it reports a violation (`refresh-writes-blindly`).
 
+The change feed emits a tie in id order, so it could emit T before U, as if T had missed a match. Its checker found that in 1 of 1,500 seeds. With a feed, T
+now also searches one timestamp lower. That leaves W and U both tied with T, with T's id between theirs: a replica that applies U first keeps no trace of W.
+Closing that needs a feed order that puts witnessed commits last, in the order of their confirmations.
+
 Committing at a newly issued timestamp would avoid ties with other writes, but costs a round trip, and the requests of one lane share timestamps.
 
 ## Two refreshes that wait for each other

@@ -166,20 +166,29 @@ final class SearchingCommits {
                 result.complete(Outcome.UNFINISHED);
                 context.cancel(StratagraphException.retryable("The search refresh reached its timeout"));
             });
-            Futures.callSafely(() -> refresh.findPhantom(
-                            snapshot.openAt(snapshot.getTimestamp(), context),
-                            snapshot.openAt(commitTimestamp, context)))
-                    .whenComplete((hasPhantom, error) -> {
-                        timer.cancel();
-                        context.close();
-                        if (error == null) {
-                            result.complete(hasPhantom ? Outcome.PHANTOM : Outcome.UNCHANGED);
-                        } else {
-                            boolean isTooLarge = Futures.unwrap(error) instanceof SearchRefresh.CandidateLimitException;
-                            result.complete(isTooLarge ? Outcome.TOO_LARGE : Outcome.UNFINISHED);
-                        }
-                    });
+            Futures.callSafely(() -> findPhantom(commitTimestamp, context)).whenComplete((hasPhantom, error) -> {
+                timer.cancel();
+                context.close();
+                if (error == null) {
+                    result.complete(hasPhantom ? Outcome.PHANTOM : Outcome.UNCHANGED);
+                } else {
+                    boolean isTooLarge = Futures.unwrap(error) instanceof SearchRefresh.CandidateLimitException;
+                    result.complete(isTooLarge ? Outcome.TOO_LARGE : Outcome.UNFINISHED);
+                }
+            });
             return result.thenApply(this::recordOutcome);
+        }
+
+        /** The change feed orders the commits of one timestamp by id, so it may put this one before another that has removed a match. */
+        private CompletableFuture<Boolean> findPhantom(long commitTimestamp, RequestContext context) {
+            Snapshot start = snapshot.openAt(snapshot.getTimestamp(), context);
+            CompletableFuture<Boolean> afterTies =
+                    refresh.findPhantom(start, snapshot.openAt(commitTimestamp, context));
+            return snapshot.getSchema().feed() == null
+                    ? afterTies
+                    : afterTies.thenCombine(
+                            refresh.findPhantom(start, snapshot.openAt(commitTimestamp - 1, context)),
+                            Boolean::logicalOr);
         }
 
         private @Nullable Aborted recordOutcome(Outcome newOutcome) {

@@ -13,6 +13,7 @@ import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.FeedConfig;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.admin.ApplyOptions;
@@ -203,6 +204,32 @@ class SearchRefreshTest {
 
         assertThat(front.tryCommit(transaction)).isTrue();
         assertThat(findNotes(1)).containsExactly(7L);
+    }
+
+    /** The removal commits at the timestamp of the searching write, and the feed may order it after that write. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void reliesOnARemovalWithItsOwnTimestampOnlyWithoutAChangeFeed(boolean hasFeed) {
+        startCluster();
+        SchemaSpec schema = new SchemaSpec(List.of(Front.createIndex(KEY, IndexType.LONG, false)), List.of());
+        other.applySchema(schema.withFeed(hasFeed ? new FeedConfig(3600) : null));
+        cluster.runForSeconds(2);
+        GraphTransaction transaction = searchAndAdd(createQuery(500));
+        other.set(7, 500L);
+        GraphTransaction removal = front.beginTransaction();
+        removal.setProperty(ElementId.of(7), KEY, Front.toProperties(7L));
+        HeldMessages prepares = cluster.hold(TransactionMethods.PREPARE, SimulatedMessage::isRequest);
+        CompletableFuture<Void> commit = startCommit(transaction, prepares);
+        CompletableFuture<Void> removalCommit = startCommit(removal, prepares);
+        cluster.simulation.runFor(Duration.ofMillis(20));
+
+        // The search gives every partition the same highest timestamp, and so the same vote.
+        other.find(0L);
+        prepares.release();
+
+        cluster.simulation.await(removalCommit);
+        boolean isCommitted = cluster.simulation.await(commit.handle((_, error) -> error == null));
+        assertThat(isCommitted).isEqualTo(!hasFeed);
     }
 
     /** With the same commit timestamp, the transaction ids would decide which value stays. */
