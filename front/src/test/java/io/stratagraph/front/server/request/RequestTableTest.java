@@ -3,6 +3,8 @@ package io.stratagraph.front.server.request;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stratagraph.front.server.scheduling.AdmissionControl;
+import io.stratagraph.front.server.scheduling.AdmissionControl.Priority;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.work.MemoryPool;
@@ -123,6 +125,28 @@ class RequestTableTest {
         simulation.runFor(Duration.ofMillis(900));
 
         assertThat(table.listRequests()).hasSize(100);
+    }
+
+    /** Of 20 requests per millisecond, half wait 1.2 s for a leader, and the others take 5 ms. */
+    @Test
+    void requestsThatWaitForALeaderCauseNoRefusal() {
+        AdmissionControl admission = new AdmissionControl();
+        MemoryPool largePool = new MemoryPool(1L << 30);
+        RequestTable outageTable = new RequestTable(loop, largePool, _ -> 0, () -> true);
+        for (int millis = 0; millis < 3_000; millis++) {
+            for (int index = 0; index < 20; index++) {
+                assertThat(admission.tryAdmit(loop.getNanos(), outageTable.getForegroundCount(), Priority.READ))
+                        .isTrue();
+                admission.recordAdmission();
+                ActiveRequest request = new ActiveRequest(largePool, loop.getNanos(), 30_000);
+                outageTable.addRequest(request);
+                loop.schedule(
+                        Duration.ofMillis(index % 2 == 0 ? 1_200 : 5).toNanos(),
+                        () -> outageTable.removeRequest(request));
+            }
+            admission.recordDelay(loop.getNanos(), 0, outageTable.getForegroundCount());
+            simulation.runFor(Duration.ofMillis(1));
+        }
     }
 
     @Test
