@@ -3,20 +3,29 @@ package io.stratagraph.verification.differential;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.client.AdminClient;
+import io.stratagraph.model.Slots;
+import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.verification.cluster.TestCluster;
+import java.io.IOException;
 import java.math.BigDecimal;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.commons.io.IOUtils;
 import org.apache.tinkerpop.gremlin.language.grammar.GremlinAntlrToJava;
 import org.apache.tinkerpop.gremlin.language.grammar.GremlinQueryParser;
+import org.apache.tinkerpop.gremlin.process.traversal.Merge;
+import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
@@ -28,6 +37,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -54,6 +64,7 @@ class DifferentialTest {
     private static final int DENSE_WRITE_COUNT = 150;
     private static final int ROUNDS_PER_GRAPH_COMPARISON = 10;
     private static final int MAX_DIFFERENCE_COUNT = 5;
+    private static final int TEMPLATE_REQUEST_COUNT = 600;
 
     private static final String FAILED = "the query failed";
 
@@ -171,6 +182,54 @@ class DifferentialTest {
             compareQuery(read, executor);
             compareQuery(read, fallback);
         });
+    }
+
+    /** A random query rarely recurs, so only these shapes run from templates. Their ids often are equal or absent. */
+    @Test
+    @Timeout(300)
+    void matchesTinkerGraphFromTemplates() throws Exception {
+        List<QueryGenerator> shapes = List.of(
+                (data, g) -> g.mergeV(Map.of(T.id, (long) data.nextInt(12)))
+                        .option(Merge.onCreate, Map.of("age", data.nextInt(5)))
+                        .option(Merge.onMatch, Map.of("name", "n" + data.nextInt(5)))
+                        .valueMap(),
+                (data, g) -> g.V((long) data.nextInt(14))
+                        .property(Cardinality.single, "age", data.nextInt(5))
+                        .as("source")
+                        .V((long) data.nextInt(14))
+                        .addE("paid")
+                        .from("source")
+                        .property("time", (long) data.nextInt(20))
+                        .valueMap(),
+                (data, g) -> g.V((long) data.nextInt(14), (long) data.nextInt(14))
+                        .outE("paid")
+                        .has("time", P.between((long) data.nextInt(10), (long) data.nextInt(20)))
+                        .inV()
+                        .has("age", P.gte(data.nextInt(5)))
+                        .id());
+        compareQuery(runOnOracle((_, g) -> g.V().drop()), executor);
+        nextQuerySeed = getSeeds().findFirst().orElseThrow();
+        double startCount = countTemplateRequests();
+        while (countTemplateRequests() - startCount < TEMPLATE_REQUEST_COUNT && differences.isEmpty()) {
+            for (int index = 0; index < 100; index++) {
+                compareQuery(
+                        createTestCase(
+                                shapes.get((int) Long.remainderUnsigned(Slots.hash(nextQuerySeed), shapes.size()))),
+                        executor);
+            }
+        }
+        assertThat(differences).isEmpty();
+    }
+
+    private static double countTemplateRequests() throws IOException {
+        NodeAddress address = cluster.getCluster().getNode("front1").toAdminAddress();
+        return IOUtils.toString(
+                        URI.create("http://%s:%d/metrics".formatted(address.host(), address.port())),
+                        StandardCharsets.UTF_8)
+                .lines()
+                .filter(line -> line.startsWith("stratagraph_front_template_requests_total"))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .sum();
     }
 
     @Test

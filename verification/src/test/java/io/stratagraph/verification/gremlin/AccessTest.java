@@ -395,6 +395,21 @@ class AccessTest {
                 .isNotIn(401, 403, 404);
     }
 
+    /** The later copies match a template, and are not decoded. */
+    @Test
+    void refusesARecurringWriteOfAReader() {
+        Cluster driver = openDriver("read", PASSWORD);
+        try {
+            Client client = driver.connect();
+            for (int count = 0; count < 300; count++) {
+                assertRefused(
+                        403, () -> client.submit("g.addV('refused')").all().join());
+            }
+        } finally {
+            driver.close();
+        }
+    }
+
     @Test
     void refusesPlainTextAndIsRefusedByAClientThatTrustsAnotherCertificate(@TempDir Path directory) throws Exception {
         assertThatThrownBy(() -> HttpProbe.of(cluster.getEndpoint(0)).postScript("g.V()"))

@@ -5,6 +5,7 @@ import io.stratagraph.front.memory.MemoryCharges;
 import io.stratagraph.front.operation.AdminOperation;
 import io.stratagraph.front.operation.Role;
 import io.stratagraph.front.server.access.Login;
+import io.stratagraph.front.server.driver.DriverProfile;
 import io.stratagraph.front.server.request.ActiveRequest;
 import io.stratagraph.front.server.request.ClientError;
 import io.stratagraph.front.server.request.QueryExecutor;
@@ -105,8 +106,14 @@ public final class RequestDispatcher {
         return new RequestCompiler(message, defaultTimeoutMillis);
     }
 
-    RequestTemplates getTemplates() {
-        return templates;
+    /** See {@link RequestTemplates#tryBindRequest}. */
+    @Nullable
+    RequestCompiler tryBindRequest(ByteBuf content, DriverProfile driver) {
+        RequestCompiler bound = templates.tryBindRequest(content, driver);
+        if (bound != null) {
+            metrics.recordTemplateMatch();
+        }
+        return bound;
     }
 
     /** Responds to the message of {@code compiler} through {@code responder}, exactly once. */

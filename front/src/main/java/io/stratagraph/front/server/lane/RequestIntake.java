@@ -44,9 +44,7 @@ public final class RequestIntake {
 
     /** Returns the compiled form of the GraphBinary {@code content} if it matches a template and overtakes no other message. */
     public @Nullable RequestCompiler tryBindMessage(ByteBuf content, DriverProfile driver) {
-        return isDecoding()
-                ? null
-                : connection.getLane().dispatcher().getTemplates().tryBindRequest(content, driver);
+        return isDecoding() ? null : connection.getLane().dispatcher().tryBindRequest(content, driver);
     }
 
     /** Runs {@code decoder}, which reads {@code content}, and then one of the receivers on the loop. */

@@ -29,6 +29,7 @@ public final class RequestMetrics {
     private final Map<ErrorCode, Counter> errorCounters = new EnumMap<>(ErrorCode.class);
     private final Counter overloadCounter;
     private final Counter generalPathCounter;
+    private final Counter templateCounter;
     private final MeterRegistry registry;
     private final long slowQueryNanos;
     private boolean hasLogged;
@@ -53,6 +54,9 @@ public final class RequestMetrics {
         this.generalPathCounter = Counter.builder("stratagraph.front.general.path.requests")
                 .description("Requests that ran on TinkerPop's steps")
                 .register(registry);
+        this.templateCounter = Counter.builder("stratagraph.front.template.requests")
+                .description("Requests whose plan was bound from a template")
+                .register(registry);
         // A metric without a series is not exported.
         getFallbackCounter(registry, "match");
         this.slowQueryNanos = slowQueryThreshold.toNanos();
@@ -68,6 +72,10 @@ public final class RequestMetrics {
 
     public void recordError(ErrorCode code) {
         Objects.requireNonNull(errorCounters.get(code)).increment();
+    }
+
+    public void recordTemplateMatch() {
+        templateCounter.increment();
     }
 
     public void recordOverload() {
