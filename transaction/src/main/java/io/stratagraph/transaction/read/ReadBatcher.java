@@ -5,7 +5,6 @@ import io.stratagraph.model.SlotTable;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.PartitionRouter;
 import io.stratagraph.protocol.cluster.ReadPolicy;
-import io.stratagraph.protocol.storage.ReadBatchEncoder;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadRequest;
 import io.stratagraph.protocol.storage.ReadResult;
@@ -32,9 +31,6 @@ public final class ReadBatcher implements ReadLoad {
     static final int MAX_WAITING_READ_COUNT = 4096;
 
     final KeySplitter keySplitter = new KeySplitter();
-
-    /** Serves all queues, since one encoder per partition would not stay in the processor's cache. */
-    final ReadBatchEncoder encoder = new ReadBatchEncoder();
 
     private final NodeRuntime runtime;
     private final ClusterView view;

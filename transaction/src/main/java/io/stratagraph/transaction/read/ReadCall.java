@@ -72,9 +72,11 @@ final class ReadCall {
                 && (!queue.isBackground() || firstContext.equals(part.getContext()));
     }
 
-    void add(ReadPart part) {
-        if (part instanceof ScanPart page) {
-            scan = page.getRequest();
+    void add(ReadPart part, ReadBatchEncoder encoder) {
+        if (part instanceof FrontierRead<?, ?>.Part keys) {
+            keys.writeTo(encoder);
+        } else {
+            scan = ((ScanPart) part).getRequest();
         }
         parts.add(part);
         openPartCount++;
@@ -83,15 +85,9 @@ final class ReadCall {
         deadlineNanos += Math.max(0, part.getContext().getDeadlineNanos() - deadlineNanos);
     }
 
-    /** Encodes the parts, of which none may have left the call. No part may be added afterwards. Leaves {@code encoder} empty. */
+    /** Takes the encoded parts. No part may be added afterwards. */
     void seal(ReadBatchEncoder encoder) {
-        try {
-            for (int index = 0; scan == null && index < parts.size(); index++) {
-                ((FrontierRead<?, ?>.Part) Objects.requireNonNull(parts.get(index))).writeTo(encoder);
-            }
-        } finally {
-            reads = encoder.takeReads();
-        }
+        reads = encoder.takeReads();
     }
 
     int getOpenPartCount() {

@@ -4,6 +4,7 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.cluster.PartitionRoute;
 import io.stratagraph.protocol.cluster.PartitionRouter;
 import io.stratagraph.protocol.cluster.ReplicaMonitor;
+import io.stratagraph.protocol.storage.ReadBatchEncoder;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.Rpc;
@@ -42,12 +43,12 @@ final class ReadQueue {
     private final Rpc rpc;
     private final boolean isBackground;
     private final ResendBudget resendBudget;
-
+    private final ReadBatchEncoder encoder = new ReadBatchEncoder();
     private final Deque<ReadCall> unsentCalls = new ArrayDeque<>();
     private final Deque<ReadCall> sentCalls = new ArrayDeque<>();
     private final Runnable sendTask = this::sendCalls;
 
-    /** The last of the unsent calls, while it takes further parts. */
+    /** The last of the unsent calls, while {@code encoder} holds its parts. */
     private @Nullable ReadCall unsealedCall;
 
     /** The cost of the sent calls that count toward the window; at least 0. */
@@ -202,13 +203,13 @@ final class ReadQueue {
             scheduleSend();
             batcher.scheduleTick();
         }
-        call.add(part);
+        call.add(part, encoder);
         partCount++;
     }
 
     private void sealCall() {
         if (unsealedCall != null) {
-            unsealedCall.seal(batcher.encoder);
+            unsealedCall.seal(encoder);
             unsealedCall = null;
         }
     }
