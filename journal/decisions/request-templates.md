@@ -43,7 +43,7 @@ Bytes that a front server allocates per operation, from `bin/simulate --costs`:
 | `four_hop`, windowed | 81,239 | 69,772 |
 | `merge_account`, standard | 38,293 | 33,592 |
 
-Matching and binding take 2.6% of a lane with the standard mix and 3.9% with the windowed one, of which 60% is rebuilding the plan's records through reflection. Those profiles still had the fault below.
+Decoding and compiling fell from 14.5 to 3.5% of a lane's time outside system calls. Matching and binding take 5.7% with the windowed mix, over half of it to rebuild the plan's records through reflection.
 [The lean request path](../measurements/lean-request-path.md) has the timed runs.
 
 ## Failures and wrong guesses
