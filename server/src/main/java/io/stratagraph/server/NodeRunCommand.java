@@ -11,6 +11,7 @@ import io.stratagraph.runtime.process.RuntimeOptions;
 import io.stratagraph.server.local.ClusterFile;
 import io.stratagraph.server.warmup.WarmUp;
 import io.stratagraph.storage.StorageNode;
+import io.stratagraph.transaction.cache.CacheOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -205,13 +206,14 @@ public final class NodeRunCommand implements Callable<Integer> {
             loadStoreLibrary();
             NativeHeapTrimmer.start(heapBytes, options.storeMemoryBytes());
         }
+        CacheOptions cacheOptions = front.toCacheOptions(heapBytes);
         NodeProcess process = new NodeProcess(
                 options,
                 config,
                 listenHost,
                 ioThreadCount,
                 security.createCertificateMonitor(),
-                new WarmUp(role, Duration.ofSeconds(warmUpSeconds)));
+                new WarmUp(role, Duration.ofSeconds(warmUpSeconds), cacheOptions != null));
         try {
             switch (role) {
                 case FRONT ->
@@ -219,7 +221,7 @@ public final class NodeRunCommand implements Callable<Integer> {
                             dataDirectory,
                             laneCount,
                             front.toServerOptions(listenHost, port, security.getClientAccess()),
-                            front.toCacheOptions(heapBytes));
+                            cacheOptions);
                 case STORAGE ->
                     process.startStorage(
                             requireDataDirectory(),

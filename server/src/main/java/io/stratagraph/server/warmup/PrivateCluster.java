@@ -26,6 +26,8 @@ import io.stratagraph.runtime.process.RuntimeOptions;
 import io.stratagraph.storage.StorageNode;
 import io.stratagraph.storage.partition.state.PartitionOptions;
 import io.stratagraph.transaction.SearchRefreshPolicy;
+import io.stratagraph.transaction.cache.CacheOptions;
+import io.stratagraph.transaction.cache.FrontCache;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -61,10 +63,12 @@ final class PrivateCluster implements AutoCloseable {
             new RuntimeOptions(secret.getBytes(StandardCharsets.UTF_8), null, STORE_MEMORY_BYTES, MAX_SEND_INTERVAL));
     private final Map<String, NodeAddress> storageAddresses = new LinkedHashMap<>();
     private final Path directory;
+    private final boolean hasFrontCache;
     private final BooleanSupplier isNeeded;
     private @Nullable FrontServer front;
 
-    PrivateCluster(Path directory, BooleanSupplier isNeeded) {
+    PrivateCluster(Path directory, boolean hasFrontCache, BooleanSupplier isNeeded) {
+        this.hasFrontCache = hasFrontCache;
         this.directory = directory;
         this.isNeeded = isNeeded;
     }
@@ -153,8 +157,14 @@ final class PrivateCluster implements AutoCloseable {
                 false,
                 ReadPolicy.LEADER,
                 SearchRefreshPolicy.OFF);
-        return new FrontServer(
-                List.of(process.createRuntime(name, null)), createConfig(name, NodeRole.FRONT, FREE_PORT), options);
+        NodeConfig config = createConfig(name, NodeRole.FRONT, FREE_PORT);
+        List<NettyRuntime> loops =
+                process.createRuntime(name, null, hasFrontCache ? 2 : 1).getLoopRuntimes();
+        FrontCache cache = hasFrontCache
+                ? FrontCache.open(loops.getLast(), config, options.readPolicy(), CacheOptions.ofCapacity(CACHE_BYTES))
+                        .join()
+                : null;
+        return new FrontServer(List.of(loops.getFirst()), config, options, cache);
     }
 
     private NodeConfig createConfig(String name, NodeRole role, NodeAddress address) {

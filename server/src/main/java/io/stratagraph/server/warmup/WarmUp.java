@@ -50,12 +50,19 @@ public final class WarmUp {
 
     private final NodeRole role;
     private final Duration maxDuration;
+    private final boolean hasFrontCache;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private volatile boolean isCancelled;
     private volatile @Nullable String problem;
     private LongSupplier clientRequestCounter = () -> 0;
 
     public WarmUp(NodeRole role, Duration maxDuration) {
+        this(role, maxDuration, false);
+    }
+
+    /** With {@code hasFrontCache}, the private cluster has one too, so that its code is compiled. */
+    public WarmUp(NodeRole role, Duration maxDuration, boolean hasFrontCache) {
+        this.hasFrontCache = hasFrontCache;
         this.role = role;
         this.maxDuration = maxDuration;
     }
@@ -137,7 +144,7 @@ public final class WarmUp {
                 : createEmptyDirectory(dataDirectory.resolve(DIRECTORY_NAME));
         try (LogFilter _ = new LogFilter();
                 JitCompiler compiler = new JitCompiler(role, directory);
-                PrivateCluster cluster = new PrivateCluster(directory, () -> isActive(deadlineNanos))) {
+                PrivateCluster cluster = new PrivateCluster(directory, hasFrontCache, () -> isActive(deadlineNanos))) {
             if (!cluster.start(role)) {
                 return 0;
             }

@@ -11,15 +11,18 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class WarmUpTest {
     @TempDir
     private Path directory;
 
-    @Test
-    void privateClusterServesEveryKindOfRequest() throws Exception {
-        try (PrivateCluster cluster = new PrivateCluster(directory, () -> true)) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void privateClusterServesEveryKindOfRequest(boolean hasFrontCache) throws Exception {
+        try (PrivateCluster cluster = new PrivateCluster(directory, hasFrontCache, () -> true)) {
             assertThat(cluster.start(NodeRole.STORAGE)).isTrue();
             WarmUpClient client = cluster.connectClient();
             // The getter throws after an invalid request.
