@@ -48,7 +48,7 @@ public final class ChangeEvents {
                 int mutationOffset,
                 int mutationLength);
 
-        void onReleased(long transactionId, long commitTimestamp);
+        default void onReleased(long transactionId, long commitTimestamp) {}
     }
 
     private ChangeEvents() {}

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * A row or list at {@code baseTimestamp}, and the changes that the stream has delivered for it. It is a view of packed bytes.
  *
  * <p>Invariant of a ready entry: each write to its key that has been locked is in {@code base}, is among {@code changes}, has aborted,
- * or lies past the end of a truncated list. No committed change is at or below {@code baseTimestamp}.
+ * lies past the end of a truncated list, or has an excluded scope. No committed change is at or below {@code baseTimestamp}.
  *
  * @param baseTimestamp while the entry is filling, the id of its fill instead
  * @param base a {@link CachedRow} or a {@link CachedList}
@@ -82,11 +82,25 @@ record CacheEntry(State state, long baseTimestamp, Slice base, List<Change> chan
         return new CacheEntry(state, baseTimestamp, base, extended);
     }
 
+    CacheEntry withoutChanges(Predicate<Change> isRemoved) {
+        List<Change> remaining = new ArrayList<>(changes);
+        remaining.removeIf(isRemoved);
+        return new CacheEntry(state, baseTimestamp, base, remaining);
+    }
+
+    boolean isExcluded(int scope) {
+        return changes.stream().anyMatch(change -> change.isExclusion() && change.scope() == scope);
+    }
+
+    long countChanges(int scope) {
+        return changes.stream().filter(change -> change.scope() == scope).count();
+    }
+
     /** Records the outcome of a transaction; {@code commitTimestamp} is null after an abort. */
     CacheEntry withOutcome(long transactionId, @Nullable Long commitTimestamp) {
         List<Change> remaining = new ArrayList<>();
         for (Change change : changes) {
-            if (change.transactionId() != transactionId) {
+            if (change.transactionId() != transactionId || change.isExclusion()) {
                 remaining.add(change);
             } else if (commitTimestamp != null) {
                 remaining.add(change.withCommit(commitTimestamp));
@@ -98,9 +112,8 @@ record CacheEntry(State state, long baseTimestamp, Slice base, List<Change> chan
 
     /** Returns a ready entry without the changes that {@code newBase} includes. */
     CacheEntry withBase(long newTimestamp, Slice newBase) {
-        List<Change> remaining = new ArrayList<>(changes);
-        remaining.removeIf(change -> change.isCommitted() && change.timestamp() <= newTimestamp);
-        return new CacheEntry(State.READY, newTimestamp, newBase, remaining);
+        return new CacheEntry(State.READY, newTimestamp, newBase, changes)
+                .withoutChanges(change -> change.isCommitted() && change.timestamp() <= newTimestamp);
     }
 
     /** Returns the highest commit timestamp of a change up to {@code maxTimestamp}, or 0. */
@@ -118,7 +131,7 @@ record CacheEntry(State state, long baseTimestamp, Slice base, List<Change> chan
     long findFirstPending() {
         long firstPending = Long.MAX_VALUE;
         for (Change change : changes) {
-            if (!change.isCommitted()) {
+            if (!change.isCommitted() && !change.isExclusion()) {
                 firstPending = Math.min(firstPending, change.timestamp());
             }
         }

@@ -4,6 +4,7 @@ import io.stratagraph.model.Timestamps;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.protocol.stream.ChangeEvents;
+import io.stratagraph.runtime.cache.CachePrefetcher;
 import io.stratagraph.runtime.cache.Slice;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -22,8 +23,17 @@ import org.jspecify.annotations.Nullable;
 final class CacheUpdater implements ChangeEvents.Listener {
     static final int MAX_BASE_BYTES = 16 << 10;
 
-    /** An entry that has a committed change at {@code commitTimestamp}. */
-    private record ChangedKey(byte[] key, long commitTimestamp) {}
+    /** A fill of a long list cannot tell yet which changes lie past its end, so it keeps this many times the usual number. */
+    private static final int FILL_CHANGE_FACTOR = 16;
+
+    /** A property with more than this fraction of a row's allowed changes is excluded, so that the other properties stay cached. */
+    private static final int HOT_PROPERTY_DIVISOR = 4;
+
+    /** A row with an excluded property is removed after this time, since the property may have become quiet or been erased. */
+    private static final long EXCLUSION_LENGTH = Timestamps.fromMillis(10_000);
+
+    /** An entry that has a committed change, or an exclusion, at {@code timestamp}. */
+    private record ChangedKey(byte[] key, long timestamp) {}
 
     final PartitionCache cache;
     private final CacheOptions options;
@@ -33,13 +43,29 @@ final class CacheUpdater implements ChangeEvents.Listener {
     private final Long2ObjectMap<List<byte[]>> pendingKeys = new Long2ObjectOpenHashMap<>();
 
     private final Queue<ChangedKey> changedKeys = new ArrayDeque<>();
+    private final Queue<ChangedKey> excludedKeys = new ArrayDeque<>();
+
+    /** The filling entries by the id of their fill. The table has only an empty copy of each, whose eviction ends the fill. */
+    private final Long2ObjectMap<CacheEntry> fills = new Long2ObjectOpenHashMap<>();
+
+    private final CachePrefetcher prefetcher = new CachePrefetcher();
+    private final ChangeEvents.Listener prefetchListener;
     private final ByteWriter readBuffer = new ByteWriter();
     private final ByteWriter writeBuffer = new ByteWriter();
 
     CacheUpdater(PartitionCache cache, CacheOptions options) {
         this.cache = cache;
         this.options = options;
+        this.prefetchListener = (_, _, events, keyOffset, keyLength, _, _) ->
+                cache.prefetchEntry(prefetcher, events, keyOffset, keyLength);
         this.retention = Timestamps.fromNanos(options.retention().toNanos());
+    }
+
+    /** Applies {@code events} from {@code offset} on. A first pass overlaps the memory accesses for their keys. */
+    void applyEvents(byte[] events, int offset) {
+        ChangeEvents.readEvents(events, offset, prefetchListener);
+        prefetcher.loadEntries();
+        ChangeEvents.readEvents(events, offset, this);
     }
 
     @Override
@@ -78,12 +104,15 @@ final class CacheUpdater implements ChangeEvents.Listener {
     /** Returns a view that is valid until the next call of any method. */
     @Nullable
     CacheEntry findEntry(byte[] key) {
-        return cache.peekEntry(Slice.of(key), readBuffer);
+        CacheEntry entry = cache.peekEntry(Slice.of(key), readBuffer);
+        return entry != null && entry.state() == CacheEntry.State.FILLING ? fills.get(entry.baseTimestamp()) : entry;
     }
 
     /** Makes {@code key} collect the changes that are locked from now on. */
     void beginFill(byte[] key, long fillId) {
-        putEntry(key, new CacheEntry(CacheEntry.State.FILLING, fillId, Slice.EMPTY, List.of()));
+        CacheEntry entry = new CacheEntry(CacheEntry.State.FILLING, fillId, Slice.EMPTY, List.of());
+        fills.put(fillId, entry);
+        writeEntry(key, entry);
     }
 
     /**
@@ -93,34 +122,38 @@ final class CacheUpdater implements ChangeEvents.Listener {
      * @param base the value at {@code timestamp}, or null if it is too large
      */
     void finishFill(byte[] key, long fillId, long timestamp, @Nullable Slice base) {
-        CacheEntry entry = findFill(key, fillId);
+        CacheEntry entry = takeFill(key, fillId);
         if (entry != null && (base == null || base.length() > MAX_BASE_BYTES)) {
             putEntry(key, new CacheEntry(CacheEntry.State.OVERSIZED, 0, Slice.EMPTY, List.of()));
         } else if (entry != null) {
-            putAndScheduleMerge(key, entry.withBase(timestamp, Objects.requireNonNull(base)));
+            CacheEntry ready = entry.withBase(timestamp, Objects.requireNonNull(base));
+            putAndScheduleMerge(key, ready.withoutChanges(change -> isPastEnd(key, ready, change)));
         }
     }
 
     void cancelFill(byte[] key, long fillId) {
-        if (findFill(key, fillId) != null) {
+        if (takeFill(key, fillId) != null) {
             cache.removeEntry(Slice.of(key));
         }
     }
 
     /** Returns whether an entry holds overwritten values, which {@link #mergeOldChanges} removes as the closed timestamp advances. */
     boolean hasUnmergedChanges() {
-        return !changedKeys.isEmpty();
+        return !changedKeys.isEmpty() || !excludedKeys.isEmpty();
     }
 
     void mergeOldChanges() {
         long horizon = cache.getClosedTimestamp() - retention;
-        while (!changedKeys.isEmpty() && changedKeys.element().commitTimestamp <= horizon) {
+        while (!changedKeys.isEmpty() && changedKeys.element().timestamp <= horizon) {
             byte[] key = changedKeys.remove().key;
             CacheEntry entry = findEntry(key);
             CacheEntry merged = entry == null ? null : tryMerge(key, entry, horizon);
             if (merged != null) {
                 putEntry(key, merged);
             }
+        }
+        while (!excludedKeys.isEmpty() && excludedKeys.element().timestamp <= horizon - EXCLUSION_LENGTH) {
+            cache.removeEntry(Slice.of(excludedKeys.remove().key));
         }
     }
 
@@ -133,15 +166,24 @@ final class CacheUpdater implements ChangeEvents.Listener {
             cache.removeEntry(Slice.of(key));
             return;
         }
-        Mutation mutation = ChangeEvents.MUTATION_CODEC.decode(encodedMutation.newReader());
-        if (entry.state() == CacheEntry.State.READY
-                && !ChangeEvents.isRowKey(key)
-                && CachedList.decode(entry.base()).isPastEnd(mutation)) {
+        int scope = ChangeEvents.isRowKey(key)
+                        && ChangeEvents.MUTATION_CODEC.decode(encodedMutation.newReader())
+                                instanceof Mutation.SetProperty write
+                ? Change.computeScope(write.key())
+                : Change.WHOLE_ENTRY;
+        Change change = new Change(transactionId, minCommitTimestamp, false, scope, encodedMutation);
+        if (entry.isExcluded(scope) || isPastEnd(key, entry, change)) {
             return;
         }
-        int scope =
-                mutation instanceof Mutation.SetProperty write ? Change.computeScope(write.key()) : Change.WHOLE_ENTRY;
-        entry = entry.withChange(new Change(transactionId, minCommitTimestamp, false, scope, encodedMutation));
+        if (scope != Change.WHOLE_ENTRY
+                && entry.countChanges(scope) > options.maxChangeCount() / HOT_PROPERTY_DIVISOR) {
+            excludedKeys.add(new ChangedKey(key, cache.getClosedTimestamp()));
+            putEntry(
+                    key,
+                    entry.withoutChanges(other -> other.scope() == scope).withChange(Change.createExclusion(scope)));
+            return;
+        }
+        entry = entry.withChange(change);
         if (entry.changes().size() > options.maxChangeCount()) {
             entry = Objects.requireNonNullElse(tryMerge(key, entry, cache.getClosedTimestamp()), entry);
         }
@@ -150,6 +192,14 @@ final class CacheUpdater implements ChangeEvents.Listener {
         if (keys.isEmpty() || !Arrays.equals(keys.getLast(), key)) {
             keys.add(key);
         }
+    }
+
+    private static boolean isPastEnd(byte[] key, CacheEntry entry, Change change) {
+        if (entry.state() != CacheEntry.State.READY || ChangeEvents.isRowKey(key)) {
+            return false;
+        }
+        CachedList list = CachedList.decode(entry.base());
+        return list.isTruncated() && list.isPastEnd(change.decodeMutation());
     }
 
     /** Merges the changes through {@code horizon}, which must be closed, that no pending one can precede. Returns null without any. */
@@ -168,8 +218,9 @@ final class CacheUpdater implements ChangeEvents.Listener {
                                 .encode());
     }
 
-    private @Nullable CacheEntry findFill(byte[] key, long fillId) {
+    private @Nullable CacheEntry takeFill(byte[] key, long fillId) {
         CacheEntry entry = findEntry(key);
+        fills.remove(fillId);
         return entry != null && entry.state() == CacheEntry.State.FILLING && entry.baseTimestamp() == fillId
                 ? entry
                 : null;
@@ -184,10 +235,18 @@ final class CacheUpdater implements ChangeEvents.Listener {
     }
 
     private void putEntry(byte[] key, CacheEntry entry) {
-        if (entry.changes().size() > options.maxChangeCount() || entry.base().length() > MAX_BASE_BYTES) {
+        boolean isFilling = entry.state() == CacheEntry.State.FILLING;
+        if (entry.changes().size() > options.maxChangeCount() * (isFilling ? FILL_CHANGE_FACTOR : 1)
+                || entry.base().length() > MAX_BASE_BYTES) {
             cache.removeEntry(Slice.of(key));
-            return;
+        } else if (isFilling) {
+            fills.put(entry.baseTimestamp(), entry);
+        } else {
+            writeEntry(key, entry);
         }
+    }
+
+    private void writeEntry(byte[] key, CacheEntry entry) {
         writeBuffer.truncate(0);
         entry.writeTo(writeBuffer);
         cache.putEntry(Slice.of(key), Slice.of(writeBuffer));

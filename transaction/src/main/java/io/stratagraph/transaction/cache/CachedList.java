@@ -44,15 +44,24 @@ record CachedList(boolean isTruncated, @Nullable String orderKey, List<String> k
         ByteReader reader = bytes.newReader();
         boolean isTruncated = reader.readBoolean();
         String orderKey = reader.readName();
-        String[] keys = new String[reader.readCount()];
-        for (int index = 0; index < keys.length; index++) {
-            keys[index] = reader.readName();
+        int keyCount = reader.readCount();
+        List<String> keys = keyCount == 0 ? List.of() : new ArrayList<>(keyCount);
+        for (int count = 0; count < keyCount; count++) {
+            keys.add(reader.readName());
         }
         return new CachedList(
                 isTruncated,
                 orderKey.isEmpty() ? null : orderKey,
-                List.of(keys),
+                keys,
                 new Slice(bytes.array(), reader.getPosition(), reader.getRemaining()));
+    }
+
+    /** Returns whether {@code bytes} encode a complete list without edges, as most lists of a query with several labels are. */
+    static boolean isEmpty(Slice bytes) {
+        ByteReader reader = bytes.newReader();
+        boolean isTruncated = reader.readBoolean();
+        reader.skip(reader.readVarInt());
+        return !isTruncated && reader.getRemaining() == 1;
     }
 
     /** {@code edges} must satisfy the invariant, in any order. */
@@ -90,10 +99,10 @@ record CachedList(boolean isTruncated, @Nullable String orderKey, List<String> k
         return editor.toList(maxLength);
     }
 
-    /** Returns whether {@code mutation} cannot change this list or any that {@link #applyMutations} derives from it. */
+    /** Returns whether {@code mutation} cannot change this truncated list, or any that {@link #applyMutations} derives from it. */
     boolean isPastEnd(Mutation mutation) {
-        if (!isTruncated || edges.isEmpty()) {
-            return isTruncated;
+        if (edges.isEmpty()) {
+            return true;
         }
         EdgeRecord edge = getEdge(mutation);
         EdgeRecord last = decodeSibling(keys, splitEdges().getLast(), getHalf(mutation), edge.key());

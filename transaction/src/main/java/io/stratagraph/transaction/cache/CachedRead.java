@@ -4,6 +4,7 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.cache.CachePrefetcher;
 import io.stratagraph.transaction.read.CachedReads;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
@@ -55,9 +56,13 @@ final class CachedRead<V extends @Nullable Object> extends CompletableFuture<Lis
         deferredIndexes = null;
         int startBytes = resultBytes;
         int hitCount = 0;
+        int batchSize = CachePrefetcher.MAX_KEY_COUNT / lookup.getEntryCount();
         try {
             read.context().throwIfCancelled();
             for (int count = 0; count < (indexes == null ? values.length : indexes.size()); count++) {
+                if (indexes == null && ids.length > 1 && count % batchSize == 0) {
+                    prefetchEntries(count, Math.min(ids.length, count + batchSize));
+                }
                 hitCount += lookUpKey(indexes == null ? count : indexes.getInt(count), indexes == null) ? 1 : 0;
             }
             read.context().recordWork(hitCount + (resultBytes - startBytes) / BYTES_PER_WORK_UNIT);
@@ -83,10 +88,25 @@ final class CachedRead<V extends @Nullable Object> extends CompletableFuture<Lis
         return false;
     }
 
+    private @Nullable PartitionCache findPartition(ElementId id) {
+        return lane.cache.streams.findCache(read.slots().getPartition(id.getSlot()));
+    }
+
+    private void prefetchEntries(int startIndex, int endIndex) {
+        for (int index = startIndex; index < endIndex; index++) {
+            PartitionCache partition = findPartition(ids[index]);
+            for (int entryIndex = 0; partition != null && entryIndex < lookup.getEntryCount(); entryIndex++) {
+                ByteWriter key = lookup.createKey(ids[index], entryIndex);
+                partition.prefetchEntry(lane.prefetcher, key.getBuffer(), 0, key.getSize());
+            }
+        }
+        lane.prefetcher.loadEntries();
+    }
+
     /** Returns whether the key has its value. */
     private boolean lookUpKey(int index, boolean mayDefer) {
         ElementId id = ids[index];
-        PartitionCache partition = lane.cache.streams.findCache(read.slots().getPartition(id.getSlot()));
+        PartitionCache partition = findPartition(id);
         Outcome outcome = partition == null ? Outcome.ABSENT : Outcome.UNUSABLE;
         if (partition != null && partition.epoch == epoch && resultBytes < MAX_RESULT_BYTES) {
             // In this order, a sync that ends meanwhile causes no miss, and the entry is read after its events are

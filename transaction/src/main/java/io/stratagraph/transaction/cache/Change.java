@@ -25,6 +25,15 @@ record Change(long transactionId, long timestamp, boolean isCommitted, int scope
         return propertyKey.hashCode() << 1 | 1;
     }
 
+    /** Returns a change that is pending in every snapshot, and so keeps all reads of {@code scope} from its entry. */
+    static Change createExclusion(int scope) {
+        return new Change(0, 0, false, scope, Slice.EMPTY);
+    }
+
+    boolean isExclusion() {
+        return encodedMutation.isEmpty();
+    }
+
     static Change readFrom(ByteReader reader) {
         return new Change(
                 reader.readLong(), reader.readLong(), reader.readBoolean(), reader.readInt(), Slice.read(reader));

@@ -11,6 +11,12 @@ sealed interface KeyLookup permits RowLookup, ListLookup {
      */
     Outcome writeResult(PartitionCache partition, ElementId id, long timestamp, ByteWriter output);
 
+    /** Returns how many entries of one vertex the query may use. */
+    int getEntryCount();
+
+    /** Returns the key of one of those entries, in a buffer that the next call overwrites. */
+    ByteWriter createKey(ElementId id, int entryIndex);
+
     /** Distinguishes the misses of queries that use different entries of a vertex. */
     int hashEntries();
 }

@@ -5,6 +5,7 @@ import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.cache.CachePrefetcher;
 import io.stratagraph.runtime.cache.FrequencySketch;
 import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.transaction.read.CachedReads;
@@ -34,6 +35,7 @@ final class LaneReader implements CachedReads {
     final FrontCache cache;
     final EventLoop loop;
     final ByteWriter resultBuffer = new ByteWriter();
+    final CachePrefetcher prefetcher = new CachePrefetcher();
     private final ClusterView view;
     private final ByteWriter keyBuffer = new ByteWriter();
     private final ByteWriter entryBuffer = new ByteWriter();

@@ -57,10 +57,13 @@ final class ListLookup implements KeyLookup {
         }
         for (int count = 0; count < labels.length && !page.isFull(); count++) {
             int labelIndex = takeFirstLabel();
-            keyBuffer.truncate(0);
-            ChangeEvents.writeListKeyPrefix(keyBuffer, id, query.direction());
-            CachedRow.writeSlice(keyBuffer, labels[labelIndex]);
-            CacheEntry entry = partition.readEntry(Slice.of(keyBuffer), entryBuffer);
+            CacheEntry entry = partition.readEntry(Slice.of(createKey(id, labelIndex)), entryBuffer);
+            if (entry != null
+                    && entry.servesSnapshot(timestamp)
+                    && entry.changes().isEmpty()
+                    && CachedList.isEmpty(entry.base())) {
+                continue;
+            }
             CachedList list = entry == null ? null : readList(entry, timestamp);
             if (list == null) {
                 return entry == null ? Outcome.ABSENT : Outcome.UNUSABLE;
@@ -78,6 +81,19 @@ final class ListLookup implements KeyLookup {
         }
         page.endPage();
         return Outcome.HIT;
+    }
+
+    @Override
+    public int getEntryCount() {
+        return labels.length;
+    }
+
+    @Override
+    public ByteWriter createKey(ElementId id, int entryIndex) {
+        keyBuffer.truncate(0);
+        ChangeEvents.writeListKeyPrefix(keyBuffer, id, query.direction());
+        CachedRow.writeSlice(keyBuffer, labels[entryIndex]);
+        return keyBuffer;
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.stratagraph.transaction.cache;
 
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.cache.CachePrefetcher;
 import io.stratagraph.runtime.cache.CacheTable;
 import io.stratagraph.runtime.cache.ChunkedCache;
 import io.stratagraph.runtime.cache.Slice;
@@ -60,8 +61,7 @@ final class PartitionCache {
 
     /** Returns where the partition stores the lists of {@code label} among those of a vertex. */
     int getRank(String label) {
-        Object2IntMap<String> current = ranks;
-        return current.getOrDefault(label, current.size());
+        return ranks.getInt(label);
     }
 
     int getNameCount() {
@@ -71,6 +71,7 @@ final class PartitionCache {
     void setNames(List<String> names) {
         Object2IntMap<String> newRanks = new Object2IntOpenHashMap<>();
         names.forEach(name -> newRanks.put(name, newRanks.size()));
+        newRanks.defaultReturnValue(newRanks.size());
         ranks = newRanks;
     }
 
@@ -98,9 +99,13 @@ final class PartitionCache {
         return CacheEntry.decode(Slice.of(buffer));
     }
 
-    /** Allocates nothing. May return true for an entry that is partly evicted. */
+    void prefetchEntry(CachePrefetcher prefetcher, byte[] array, int keyOffset, int keyLength) {
+        prefetcher.addKey(table.getTable(), NAMESPACE, array, keyOffset, keyLength);
+    }
+
+    /** May return true for an entry that is partly evicted. */
     synchronized boolean mayContain(byte[] array, int keyOffset, int keyLength) {
-        return table.contains(NAMESPACE, new Slice(array, keyOffset, keyLength));
+        return table.contains(NAMESPACE, array, keyOffset, keyLength);
     }
 
     /** Stores the entry, or else leaves the key absent. */

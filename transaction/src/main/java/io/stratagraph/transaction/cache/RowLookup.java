@@ -37,9 +37,7 @@ final class RowLookup implements KeyLookup {
 
     @Override
     public Outcome writeResult(PartitionCache partition, ElementId id, long timestamp, ByteWriter output) {
-        keyBuffer.truncate(0);
-        ChangeEvents.writeRowKey(keyBuffer, id);
-        CacheEntry entry = partition.readEntry(Slice.of(keyBuffer), entryBuffer);
+        CacheEntry entry = partition.readEntry(Slice.of(createKey(id, 0)), entryBuffer);
         if (entry == null || !entry.servesSnapshot(timestamp)) {
             return entry == null ? Outcome.ABSENT : Outcome.UNUSABLE;
         }
@@ -57,6 +55,18 @@ final class RowLookup implements KeyLookup {
             writeRecord(row, output);
         }
         return Outcome.HIT;
+    }
+
+    @Override
+    public int getEntryCount() {
+        return 1;
+    }
+
+    @Override
+    public ByteWriter createKey(ElementId id, int entryIndex) {
+        keyBuffer.truncate(0);
+        ChangeEvents.writeRowKey(keyBuffer, id);
+        return keyBuffer;
     }
 
     @Override

@@ -1,7 +1,6 @@
 package io.stratagraph.transaction.cache;
 
 import io.stratagraph.model.SlotRange;
-import io.stratagraph.protocol.stream.ChangeEvents;
 import io.stratagraph.protocol.stream.StreamMethods;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +83,7 @@ final class Subscription {
         openCallCount--;
         long endPosition = response.startPosition() + response.events().length;
         if (endPosition >= position) {
-            ChangeEvents.readEvents(response.events(), (int) (position - response.startPosition()), updater);
+            updater.applyEvents(response.events(), (int) (position - response.startPosition()));
             position = endPosition;
             oldestLockTimestamp = response.oldestLockTimestamp();
             newestLockTimestamp = response.newestLockTimestamp();

@@ -3,6 +3,7 @@ package io.stratagraph.transaction.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.Timestamps;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.graph.Direction;
@@ -72,6 +73,37 @@ class CacheUpdaterTest {
     }
 
     @Test
+    void keepsServingARowWithOneConstantlyWrittenProperty() {
+        fillRow(VERTEX, 10);
+        LongStream.rangeClosed(1, 500).forEach(id -> lock(id, 11, setValue("hot", id)));
+        LongStream.rangeClosed(1, 500).forEach(id -> updater.onReleased(id, 11));
+        lock(501, 12, setValue(KEY, 1L));
+        updater.onReleased(501, 12);
+        mergeThrough(20);
+
+        assertThat(readValue(20)).isEqualTo(1L);
+        assertThat(lookUpRow(VertexQuery.WHOLE, 20, new ByteWriter())).isEqualTo(Outcome.UNUSABLE);
+        mergeThrough(Timestamps.fromMillis(11_000));
+        assertThat(lookUpRow(VertexQuery.WHOLE, 20, new ByteWriter())).isEqualTo(Outcome.ABSENT);
+    }
+
+    @Test
+    void fillsAListThatConstantlyGainsEdgesPastItsEnd() {
+        updater.beginFill(createListKey(), 1);
+        LongStream.rangeClosed(1, 500).forEach(id -> lock(id, 11, new Mutation.AddEdge(Direction.OUT, createEdge(id))));
+        updater.finishFill(
+                createListKey(),
+                1,
+                10,
+                CachedList.create(List.of(createEdge(0)), Direction.OUT, true, null)
+                        .encode());
+
+        AdjacencyQuery query = AdjacencyQuery.of(Direction.OUT, List.of(LABEL), 1, AdjacencyQuery.Output.NEIGHBORS);
+        KeyLookup lookup = new ListLookup(query, LIST_LENGTH, new ByteWriter(), new ByteWriter());
+        assertThat(lookup.writeResult(cache, VERTEX, 20, new ByteWriter())).isEqualTo(Outcome.HIT);
+    }
+
+    @Test
     void discardsAFillWhoseEntryWasEvicted() {
         byte[] key = createRowKey(VERTEX);
         updater.beginFill(key, 1);
@@ -105,12 +137,9 @@ class CacheUpdaterTest {
         cache = createCache();
         updater = createUpdater();
         Random random = new Random(seed);
-        ByteWriter key = new ByteWriter();
-        ChangeEvents.writeListKeyPrefix(key, VERTEX, Direction.OUT);
-        key.writeString(LABEL);
-        updater.beginFill(key.toByteArray(), 1);
+        updater.beginFill(createListKey(), 1);
         updater.finishFill(
-                key.toByteArray(),
+                createListKey(),
                 1,
                 1,
                 CachedList.create(List.of(), Direction.OUT, false, KEY).encode());
@@ -192,6 +221,17 @@ class CacheUpdaterTest {
         return key.toByteArray();
     }
 
+    private static byte[] createListKey() {
+        ByteWriter key = new ByteWriter();
+        ChangeEvents.writeListKeyPrefix(key, VERTEX, Direction.OUT);
+        key.writeString(LABEL);
+        return key.toByteArray();
+    }
+
+    private static EdgeRecord createEdge(long neighbor) {
+        return new EdgeRecord(new EdgeKey(VERTEX, LABEL, ElementId.of(neighbor), ElementId.of(0), false), Map.of());
+    }
+
     private static Mutation setValue(String key, Object value) {
         return new Mutation.SetProperty(VERTEX, key, List.of(PropertyValue.of(value)));
     }
@@ -204,7 +244,7 @@ class CacheUpdaterTest {
     private void lock(long transactionId, long minCommitTimestamp, Mutation mutation) {
         ByteWriter events = new ByteWriter();
         ChangeEvents.writeLocked(events, transactionId, minCommitTimestamp, List.of(mutation), true, new ByteWriter());
-        ChangeEvents.readEvents(events.toByteArray(), 0, updater);
+        updater.applyEvents(events.toByteArray(), 0);
     }
 
     private void mergeThrough(long timestamp) {
