@@ -75,10 +75,12 @@ Sending the timestamp from the metadata leader through the storage nodes would s
 ## Checks
 
 One simulator seed in three has the cache. A further lane reads through it throughout and compares each result with storage's, 100 ms later: an immediate comparison would
-raise the leader's timestamp, and so hide a sync that fails to. Random seeds catch 15 of the 18 deliberate bugs. The lease, an omitted mutation and an evicted fill need
+raise the leader's timestamp, and so hide a sync that fails to. Random seeds have caught 16 of the 18 deliberate bugs. The lease and an omitted mutation need
 scripted tests. The first two versions of the lease's test passed with the bug: the deposed leader heard of its successor before the sync reached its loop.
 
-I expected the epoch in an entry to be redundant, since a recovery elects new leaders. Seed 17 of `--lose-majority` returns a stale value without it.
+The rules for hot keys then hid two more from 200 seeds, an evicted fill and an extended list, so those have unit tests too.
+
+I expected the epoch in an entry to be redundant, since a recovery elects new leaders. Seed 17 of `--lose-majority` returned a stale value without it.
 The leader's own check of the epoch is not covered: 600 such seeds pass without it.
 
 One run of the fault runner for 300 s, with `--front-cache-percent=20` and 200 benchmark operations a second, found no violation.

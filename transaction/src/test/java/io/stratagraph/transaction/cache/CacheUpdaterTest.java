@@ -104,6 +104,25 @@ class CacheUpdaterTest {
     }
 
     @Test
+    void appendsNoEdgeToAListThatWasTruncatedSinceItsLock() {
+        updater.beginFill(createListKey(), 1);
+        updater.finishFill(
+                createListKey(),
+                1,
+                10,
+                CachedList.create(List.of(), Direction.OUT, false, null).encode());
+        LongStream.rangeClosed(1, LIST_LENGTH + 2)
+                .forEach(id -> lock(id, 10 + id, new Mutation.AddEdge(Direction.OUT, createEdge(id))));
+        LongStream.rangeClosed(1, LIST_LENGTH + 2).forEach(id -> updater.onReleased(id, 10 + id));
+        mergeThrough(10 + LIST_LENGTH + 1);
+
+        AdjacencyQuery query =
+                AdjacencyQuery.of(Direction.OUT, List.of(LABEL), LIST_LENGTH + 1, AdjacencyQuery.Output.NEIGHBORS);
+        KeyLookup lookup = new ListLookup(query, LIST_LENGTH, new ByteWriter(), new ByteWriter());
+        assertThat(lookup.writeResult(cache, VERTEX, 100, new ByteWriter())).isEqualTo(Outcome.UNUSABLE);
+    }
+
+    @Test
     void discardsAFillWhoseEntryWasEvicted() {
         byte[] key = createRowKey(VERTEX);
         updater.beginFill(key, 1);
