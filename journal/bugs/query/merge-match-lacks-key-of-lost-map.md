@@ -3,9 +3,12 @@
 - **Symptom.** Over GraphSON, with the row `{tenant, key: new Map([['name', 'a']])}`, `mergeV(project('tenant', 'name').by(select('tenant')).by(select('key').select('name')))`
   matched every vertex of the tenant. Release 0.3.0 refused it, and eight other spellings. Over GraphBinary, which keeps the map, it matches one.
 - **Cause.** The [marker](../../decisions/lost-javascript-maps-are-tracked-at-run-time.md) was refused only as a value. A look-up of a key in it left no trace.
-- **Fix.** A suspect map records the keys that are missed in it while a `project()`, a match or an endpoint is computed. That `project()` yields a suspect map, and the match
-  or endpoint is refused. Names of labels and side effects are exempt, since `select()` tries each on its input first.
-- **Rejected.** One flag for the request would refuse the second row of a correct upsert that reads an optional property after its merge. Marking every `project()` that lacks a key
-  would refuse an optional key of an intact map.
-- **What remains.** A map that is unfolded, and a default value that reaches the match through a label, are accepted. A correct program with an empty map sends the same request.
-- **Tests.** Ten rows of `JavaScriptEmptyMapTest.refusesAnEmptyMapThatIsMatchedComparedOrStored` failed before. Four new rows must stay accepted.
+- **First fix, which failed.** A `project()` that missed a key yielded a suspect map, and the names of all labels and side effects were exempt. `order(local)` and `limit(local)`
+  copy the map and lost the marker, and a label anywhere in the request, even after the merge, hid the miss of an equal key.
+- **Fix.** No value is followed. A miss sets one flag for the statement, which refuses every later computed match or endpoint. A `select()` sets no flag if its keys are labels or side
+  effects in scope for that traverser, unless it directly follows an unlabeled `select()`.
+- **Rejected.** A flag for every miss would refuse the second row of a correct upsert that reads an optional property. So a `select()` of a value to store, or after the last merge, sets none.
+- **Wrong guess.** Only steps look up keys. The prefetch probes every literal map for `T.id`, which refused 38 correct requests of the test. Only string keys count.
+- **Cost.** An optional key of an empty map that is selected before a merge refuses the request, even if the match does not use it.
+- **What remains.** A map that is unfolded, and a key that a label in scope replaces at the start of a child traversal, are accepted. A correct program with an empty map sends the same request.
+- **Tests.** Nineteen rows of `JavaScriptEmptyMapTest.refusesAnEmptyMapThatIsMatchedComparedOrStored` failed before, nine of them after the first fix. `acceptsAnEmptyMapElsewhere` guards the exemptions.

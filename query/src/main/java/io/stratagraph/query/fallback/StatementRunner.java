@@ -62,11 +62,19 @@ final class StatementRunner implements StatementEvaluator {
 
     @Override
     public @Nullable Object evaluateArgument(Statement statement) {
-        return evaluateTerminal(statement, buildTraversal(statement));
+        return SuspectMap.createStatementScope().call(() -> {
+            Object result = evaluateTerminal(statement, buildTraversal(statement));
+            SuspectMap.checkNoMissedKey();
+            return result;
+        });
     }
 
     @Override
     public void evaluateStatement(Statement statement, boolean last) {
+        SuspectMap.createStatementScope().run(() -> runStatement(statement, last));
+    }
+
+    private void runStatement(Statement statement, boolean last) {
         Traversal.Admin<?, ?> traversal = buildTraversal(statement);
         if (!last) {
             evaluateTerminal(statement, traversal);

@@ -6,8 +6,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.Merge;
 import org.apache.tinkerpop.gremlin.process.traversal.Path;
@@ -25,7 +24,7 @@ public class SuspectMap extends LinkedHashMap<Object, Object> {
     /** Stands for an empty suspect map in bindings and bytecode. */
     public static final Object PLACEHOLDER = new Placeholder();
 
-    private static final ScopedValue<Set<@Nullable Object>> MISSED_KEYS = ScopedValue.newInstance();
+    private static final ScopedValue<AtomicBoolean> HAS_MISSED_KEY = ScopedValue.newInstance();
 
     private record Placeholder() {}
 
@@ -37,22 +36,24 @@ public class SuspectMap extends LinkedHashMap<Object, Object> {
         initialSize = entries.size();
     }
 
-    /** Returns the result of {@code computation}, and adds the keys that it missed in a suspect map to {@code missedKeys}. */
-    public static <T> T recordMissedKeys(Set<@Nullable Object> missedKeys, Supplier<T> computation) {
-        try {
-            return ScopedValue.where(MISSED_KEYS, missedKeys).call(computation::get);
-        } finally {
-            if (MISSED_KEYS.isBound()) {
-                MISSED_KEYS.get().addAll(missedKeys);
-            }
+    /** Returns the scope of one statement, in which a key that is missed in a suspect map makes {@link #checkNoMissedKey} throw. */
+    public static ScopedValue.Carrier createStatementScope() {
+        return ScopedValue.where(HAS_MISSED_KEY, new AtomicBoolean());
+    }
+
+    /** Throws {@code INVALID_REQUEST} if the current statement has missed a key, since any value that it computes may depend on that. */
+    public static void checkNoMissedKey() {
+        if (HAS_MISSED_KEY.get().get()) {
+            throw createRefusal();
         }
     }
 
     @Override
     public boolean containsKey(@Nullable Object key) {
         boolean hasKey = super.containsKey(key);
-        if (!hasKey && MISSED_KEYS.isBound() && isSuspect(this)) {
-            MISSED_KEYS.get().add(key);
+        // Steps select by string keys. The prefetch probes every literal map for tokens such as T.id.
+        if (!hasKey && key instanceof String && HAS_MISSED_KEY.isBound() && isSuspect(this)) {
+            HAS_MISSED_KEY.get().set(true);
         }
         return hasKey;
     }

@@ -117,6 +117,15 @@ class JavaScriptEmptyMapTest {
                 "g.inject(rows).unfold().as('r').project('kind').by(select('lost').select('kind')).merge([name: 'a']).mergeV()",
                 "g.inject(rows).unfold().as('r').project('match').by(project('name', 'kind').by(select('r').select('whole').select('name')).by(select('lost').select('kind'))).mergeV(select('match'))",
                 "g.inject(rows).unfold().as('r').mergeE([(label): 'e', (from): Merge.outV, (to): 1]).option(Merge.outV, project('name', 'kind').by(select('r').select('whole').select('name')).by(select('r').select('lost').select('kind')))",
+                "g.inject(rows).unfold().as('r').project('match', 'kind').by(select('whole')).by(select('lost').select('kind')).mergeV(select('match'))",
+                "g.inject(rows).unfold().as('r').mergeV(project('name', 'kind').by(select('r').select('whole').select('name')).by(select('r').select('lost').select('kind'))).as('kind')",
+                "g.inject(rows).unfold().as('r').mergeV(project('name', 'kind').by(select('r').select('whole').select('name')).by(select('r').select('lost').select('kind'))).aggregate('kind')",
+                "g.inject(rows).unfold().as('r').constant('k').as('kind').mergeV(project('name', 'kind').by(select('r').select('whole').select('name')).by(select('r').select('lost').select('kind')))",
+                "g.inject(rows).unfold().as('r').project('name', 'kind').by(select('r').select('whole').select('name')).by(select('r').select('lost').select('kind')).order(local).by(keys).mergeV()",
+                "g.inject(rows).unfold().as('r').project('name', 'kind').by(select('r').select('whole').select('name')).by(select('r').select('lost').select('kind')).limit(local, 5).mergeV()",
+                "g.inject(rows).unfold().as('r').project('name', 'kind').by(select('r').select('whole').select('name')).by(select('r').select('lost').select('kind')).unfold().group().by(keys).by(select(values)).mergeV()",
+                "g.inject(rows).unfold().as('r').coalesce(select('r').select('lost').select('kind'), constant('k')).as('k').mergeV(project('name').by(select('k')))",
+                "g.inject(rows).unfold().as('r').select('lost').mergeV(project('name', 'kind').by(constant('a')).by(select('kind'))).as('kind')",
                 "g.addV().property('tags', constant(lost))",
                 "g.inject(rows).unfold().select('lost').aggregate('m').constant(1).mergeE([(label): 'e', (from): Merge.outV, (to): 1]).option(Merge.outV, select('m').unfold())",
                 "g.inject(rows).unfold().select('lost').groupCount('m').mergeE([(label): 'e', (from): 1, (to): Merge.inV]).option(Merge.inV, select('m').select(keys).unfold())",
@@ -183,7 +192,10 @@ class JavaScriptEmptyMapTest {
                 "g.inject(rows).unfold().as('r').mergeV(project('name', 'kind').by(select('r').select('whole').select('name')).by(select('whole').select('kind')))",
                 "g.inject(rows).unfold().as('r').mergeV(select('whole')).option(onMatch, project('kind').by(select('r').select('lost').select('kind')))",
                 "g.inject(rows, rows).unfold().as('r').mergeV(project('name').by(select('r').select('whole').select('name'))).property('kind', coalesce(select('r').select('lost').select('kind'), constant('k')))",
-                "g.inject(rows).unfold().as('r').project('match', 'kind').by(select('whole')).by(select('lost').select('kind')).mergeV(select('match'))",
+                "g.inject(rows, rows).unfold().as('r').mergeV(project('name').by(select('r').select('whole').select('name'))).option(onMatch, project('kind').by(coalesce(select('r').select('lost').select('kind'), constant('k'))))",
+                "g.inject(rows, rows).unfold().as('r').mergeV(project('name').by(select('r').select('whole').select('name'))).project('kind').by(coalesce(select('r').select('lost').select('kind'), constant('k')))",
+                "g.inject(rows, rows).unfold().as('r').mergeV(project('name').by(constant('absent'))).option(onCreate, select('r').select('lost')).option(onMatch, select('r').select('lost'))",
+                "g.inject(rows, rows).unfold().as('r').mergeV(project('name').by(select('r').select('whole').select('name'))).property('kind', coalesce(select('r').select('lost').select('kind'), constant('k'))).as('v').mergeE([(label): 'e', (from): Merge.outV, (to): 1]).option(Merge.outV, select('v')).option(onCreate, select('r').select('lost')).mergeV(project('name').by(select('r').select('whole').select('name')))",
                 "g.mergeV(lost).option(onMatch, lost)",
                 "g.addV().property(lost)",
                 "g.inject(rows).unfold().mergeV([:]).option(onMatch, constant(lost))",
@@ -226,6 +238,10 @@ class JavaScriptEmptyMapTest {
     @Test
     void refusesAnEmptyMapInTheResultOfAnArgumentStatement() throws Exception {
         assertThat(submit("g.mergeV(g.inject(rows).unfold().select('lost').next())"))
+                .startsWith(REFUSAL);
+        assertThat(
+                        submit(
+                                "g.mergeV(g.inject(rows).unfold().as('r').project('name', 'kind').by(select('r').select('whole').select('name')).by(select('r').select('lost').select('kind')).next())"))
                 .startsWith(REFUSAL);
     }
 

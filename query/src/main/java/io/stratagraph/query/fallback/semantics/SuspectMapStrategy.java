@@ -1,19 +1,24 @@
 package io.stratagraph.query.fallback.semantics;
 
 import io.stratagraph.query.language.SuspectMap;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.tinkerpop.gremlin.process.traversal.Compare;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.TraversalStrategy;
-import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
-import org.apache.tinkerpop.gremlin.process.traversal.lambda.AbstractLambdaTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.lambda.ConstantTraversal;
+import org.apache.tinkerpop.gremlin.process.traversal.step.Mutating;
+import org.apache.tinkerpop.gremlin.process.traversal.step.Scoping;
+import org.apache.tinkerpop.gremlin.process.traversal.step.TraversalParent;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.AllStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.AnyStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.IsStep;
@@ -21,9 +26,10 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.filter.NoneStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.WherePredicateStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.MergeEdgeStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.MergeElementStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.ProjectStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.NoOpBarrierStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.SelectOneStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.SelectStep;
 import org.apache.tinkerpop.gremlin.process.traversal.strategy.AbstractTraversalStrategy;
-import org.jspecify.annotations.Nullable;
 
 /** Makes the steps that match or compare a computed value refuse a {@link SuspectMap}. Only a traversal that has one needs it. */
 public final class SuspectMapStrategy extends AbstractTraversalStrategy<TraversalStrategy.FinalizationStrategy>
@@ -32,20 +38,83 @@ public final class SuspectMapStrategy extends AbstractTraversalStrategy<Traversa
     @Override
     public void apply(Traversal.Admin<?, ?> root) {
         if (root.isRoot()) {
-            Set<@Nullable Object> names = new HashSet<>(root.getSideEffects().keys());
-            Steps.forEachStep(root, step -> names.addAll(step.getLabels()));
-            Steps.forEachStep(root, step -> guardStep(step, names));
+            Set<Step<?, ?>> harmlessSteps = findHarmlessSteps(root);
+            Steps.forEachStep(root, step -> {
+                if (step instanceof SelectOneStep || step instanceof SelectStep) {
+                    ignoreHarmlessMisses(step, ((Scoping) step).getScopeKeys(), !harmlessSteps.contains(step));
+                }
+            });
+            Steps.forEachStep(root, SuspectMapStrategy::guardStep);
         }
     }
 
-    /** {@code select()} seeks the {@code names} of labels and side effects in its input first, so a miss of one is no lost entry. */
-    private static void guardStep(Step<?, ?> step, Set<@Nullable Object> names) {
+    /**
+     * Gives {@code select} an ordinary copy of a suspect input if its result reaches no match, or if its {@code keys} are labels or side
+     * effects in scope, which it seeks in its input first.
+     */
+    private static void ignoreHarmlessMisses(Step<?, ?> select, Set<String> keys, boolean mayReachMatch) {
+        boolean maySelectLabels = !followsUnlabeledSelect(select);
+        Steps.adaptInput(select, "ignoreMissedKeys", input -> {
+            if (!(input.get() instanceof SuspectMap map)) {
+                return input;
+            }
+            boolean selectsLabels = maySelectLabels
+                    && keys.stream()
+                            .allMatch(key -> input.getSideEffects().exists(key)
+                                    || input.path().hasLabel(key));
+            return mayReachMatch && !selectsLabels ? input : Steps.substituteValue(input, new LinkedHashMap<>(map));
+        });
+    }
+
+    /** In {@code select('map').select('key')}, the first step has no purpose unless the second selects a key. */
+    private static boolean followsUnlabeledSelect(Step<?, ?> step) {
+        Step<?, ?> previous = step.getPreviousStep();
+        return previous.getLabels().isEmpty()
+                && (previous instanceof SelectOneStep
+                        || (previous instanceof NoOpBarrierStep && followsUnlabeledSelect(previous)));
+    }
+
+    /** Returns the steps whose results reach no match: those that compute a value to store, and those after the last merge. */
+    private static Set<Step<?, ?>> findHarmlessSteps(Traversal.Admin<?, ?> root) {
+        Set<Step<?, ?>> harmlessSteps = Collections.newSetFromMap(new IdentityHashMap<>());
+        List<Step<?, ?>> allSteps = new ArrayList<>();
+        Steps.forEachStep(root, allSteps::add);
+        // A step is listed after its children, so a loop follows the merges in its body.
+        int firstTrailingIndex = allSteps.size();
+        boolean hasPendingMerge = false;
+        for (int index = 0; index < allSteps.size(); index++) {
+            Step<?, ?> step = allSteps.get(index);
+            listValueTraversals(step).forEach(child -> Steps.forEachStep(child, harmlessSteps::add));
+            hasPendingMerge |= step instanceof MergeElementStep;
+            if (hasPendingMerge && step.getTraversal().isRoot()) {
+                firstTrailingIndex = index + 1;
+                hasPendingMerge = false;
+            }
+        }
+        harmlessSteps.addAll(allSteps.subList(firstTrailingIndex, allSteps.size()));
+        return harmlessSteps;
+    }
+
+    private static List<? extends Traversal.Admin<?, ?>> listValueTraversals(Step<?, ?> step) {
+        if (step instanceof MergeElementStep) {
+            return Stream.of("onCreateTraversal", "onMatchTraversal")
+                    .<Traversal.Admin<?, ?>>mapMulti((field, children) -> {
+                        if (Steps.readArgument(step, field) instanceof Traversal.Admin<?, ?> child) {
+                            children.accept(child);
+                        }
+                    })
+                    .toList();
+        }
+        return step instanceof Mutating && step instanceof TraversalParent parent
+                ? parent.getLocalChildren()
+                : List.of();
+    }
+
+    private static void guardStep(Step<?, ?> step) {
         switch (step) {
             case MergeEdgeStep<?> _ ->
-                List.of("mergeTraversal", "outVTraversal", "inVTraversal")
-                        .forEach(field -> guardCriteria(step, field, names));
-            case MergeElementStep<?, ?, ?> _ -> guardCriteria(step, "mergeTraversal", names);
-            case ProjectStep<?, ?> project -> Steps.replaceStep(step, new TrackingProjectStep<>(project, names));
+                List.of("mergeTraversal", "outVTraversal", "inVTraversal").forEach(field -> guardCriteria(step, field));
+            case MergeElementStep<?, ?, ?> _ -> guardCriteria(step, "mergeTraversal");
             case WherePredicateStep<?> where -> MappedModulator.wrapModulators(where, SuspectMapStrategy::checkValue);
             case IsStep<?> is when comparesWithItems(is.getPredicate()) -> guardInput(step);
             case AllStep<?, ?> _, AnyStep<?, ?> _, NoneStep<?, ?> _ -> guardInput(step);
@@ -53,19 +122,20 @@ public final class SuspectMapStrategy extends AbstractTraversalStrategy<Traversa
         }
     }
 
-    private static void guardCriteria(Step<?, ?> merge, String fieldName, Set<@Nullable Object> names) {
+    private static void guardCriteria(Step<?, ?> merge, String fieldName) {
         if (Steps.readArgument(merge, fieldName) instanceof Traversal.Admin<?, ?> child) {
             MappedModulator guarded = MappedModulator.mapFirst(
                     child,
                     child instanceof ConstantTraversal
                             ? SuspectMapStrategy::checkValue
                             : SuspectMapStrategy::checkComputedCriteria);
-            Steps.writeField(merge, fieldName, new TrackingCriteria(guarded, names));
+            Steps.writeField(merge, fieldName, guarded);
         }
     }
 
     /** A map that was built from the entries of a suspect map is empty too, and would match every element. */
     private static Object checkComputedCriteria(Object criteria) {
+        SuspectMap.checkNoMissedKey();
         if (criteria instanceof Map<?, ?> map && map.isEmpty()) {
             throw SuspectMap.createRefusal();
         }
@@ -89,51 +159,5 @@ public final class SuspectMapStrategy extends AbstractTraversalStrategy<Traversa
     private static Object checkValue(Object value) {
         SuspectMap.checkAbsent(value);
         return value;
-    }
-
-    /** Makes its result suspect if it missed a key of a suspect map, and so lacks an entry or has a substitute for it. */
-    private static final class TrackingProjectStep<S, E> extends ProjectStep<S, E> {
-        private final Set<@Nullable Object> names;
-
-        TrackingProjectStep(ProjectStep<S, E> original, Set<@Nullable Object> names) {
-            super(
-                    original.getTraversal(),
-                    original.getTraversalRing(),
-                    original.getProjectKeys().toArray(String[]::new));
-            this.names = names;
-        }
-
-        @Override
-        @SuppressWarnings("unchecked")
-        protected Map<String, E> map(Traverser.Admin<S> traverser) {
-            Set<@Nullable Object> missedKeys = new HashSet<>();
-            Map<String, E> result = SuspectMap.recordMissedKeys(missedKeys, () -> super.map(traverser));
-            return names.containsAll(missedKeys) ? result : (Map<String, E>) (Map<?, ?>) new SuspectMap(result);
-        }
-    }
-
-    /** Refuses a match or an endpoint whose traversal missed a key of a suspect map. */
-    private static final class TrackingCriteria extends AbstractLambdaTraversal<Object, Object> {
-        private final Set<@Nullable Object> names;
-
-        TrackingCriteria(MappedModulator criteria, Set<@Nullable Object> names) {
-            this.bypassTraversal = criteria;
-            this.names = names;
-        }
-
-        @Override
-        public Object next() {
-            Set<@Nullable Object> missedKeys = new HashSet<>();
-            Object criteria = SuspectMap.recordMissedKeys(missedKeys, super::next);
-            if (!names.containsAll(missedKeys)) {
-                throw SuspectMap.createRefusal();
-            }
-            return criteria;
-        }
-
-        @Override
-        public String toString() {
-            return bypassTraversal.toString();
-        }
     }
 }
