@@ -45,6 +45,7 @@ final class EdgeReadSet {
      *
      * @param range what the filters and the limit leave of that list
      * @param match whether an edge of the result passes {@code laterFilters}
+     * @param addedCount the number of edges that the transaction had added to the input of an aggregate
      */
     private record Read(
             ElementId vertex,
@@ -52,7 +53,8 @@ final class EdgeReadSet {
             ReadCondition range,
             EdgeTest laterFilters,
             boolean isEmpty,
-            Verdict match) {
+            Verdict match,
+            int addedCount) {
         boolean isLookup(boolean hasMatch) {
             if (isAggregated(query, laterFilters) || laterFilters.hasUnknownCondition()) {
                 return !hasMatch;
@@ -108,9 +110,8 @@ final class EdgeReadSet {
             List<EdgeRecord> edges) {
         boolean isAggregated = isAggregated(query, laterFilters);
         // An upsert may add its edge first and then count, so the commit repeats such a read without that edge.
-        Verdict match = isAggregated && readsAddedEdge(vertex, query)
-                ? Verdict.UNKNOWN
-                : testResult(query, laterFilters, isEmpty, edges);
+        int addedCount = isAggregated ? countAddedEdges(vertex, query) : 0;
+        Verdict match = addedCount > 0 ? Verdict.UNKNOWN : testResult(query, laterFilters, isEmpty, edges);
         if (isAggregated && match == Verdict.PASSES) {
             return;
         }
@@ -125,7 +126,9 @@ final class EdgeReadSet {
                 query.output(),
                 query.propertyKeys());
         narrowed.forEachReadCondition(
-                vertex, lastEdge, range -> reads.add(new Read(vertex, query, range, laterFilters, isEmpty, match)));
+                vertex,
+                lastEdge,
+                range -> reads.add(new Read(vertex, query, range, laterFilters, isEmpty, match, addedCount)));
     }
 
     /**
@@ -166,9 +169,10 @@ final class EdgeReadSet {
         return query.output() == AdjacencyQuery.Output.COUNT || laterFilters.isAggregated();
     }
 
-    private boolean readsAddedEdge(ElementId vertex, AdjacencyQuery query) {
-        return writes.getEdgeChanges(vertex, query.direction()).stream()
-                .anyMatch(change -> change.stored == null && change.current != null && query.matches(change.current));
+    private int countAddedEdges(ElementId vertex, AdjacencyQuery query) {
+        return (int) writes.getEdgeChanges(vertex, query.direction()).stream()
+                .filter(change -> change.stored == null && change.current != null && query.matches(change.current))
+                .count();
     }
 
     private static Stream<ValuePredicate> streamPredicates(AdjacencyQuery query) {
@@ -183,7 +187,9 @@ final class EdgeReadSet {
         if (laterFilters.hasUnknownCondition()) {
             return Verdict.FAILS;
         }
-        return edges.isEmpty() ? Verdict.UNKNOWN : laterFilters.testResult(edges, _ -> null);
+        return edges.isEmpty()
+                ? Verdict.UNKNOWN
+                : laterFilters.testResult(edges, query.limit() - edges.size(), _ -> null);
     }
 
     private void indexAddedEdges() {
@@ -234,20 +240,28 @@ final class EdgeReadSet {
             return CompletableFuture.completedFuture(read.match == Verdict.PASSES);
         }
         AdjacencyQuery query = read.query;
+        // Each added edge may have displaced a stored one from the result.
+        int limit = Math.min(query.limit() - read.addedCount, MAX_TESTED_NEIGHBOR_COUNT);
+        if (limit <= 0) {
+            return CompletableFuture.completedFuture(false);
+        }
         AdjacencyQuery firstEdges = new AdjacencyQuery(
                 query.direction(),
                 query.labels(),
                 query.neighbor(),
                 query.filters(),
                 query.order(),
-                Math.min(query.limit(), MAX_TESTED_NEIGHBOR_COUNT),
+                limit,
                 AdjacencyQuery.Output.EDGES,
                 null);
-        return state.cache()
-                .readEdges(List.of(read.vertex), firstEdges)
-                .thenApply(pages -> pages.getFirst().items())
-                .thenCompose(edges -> readNeighbors(state, read, edges)
-                        .thenApply(neighbors -> read.laterFilters.testResult(edges, neighbors) == Verdict.PASSES));
+        return state.cache().readEdges(List.of(read.vertex), firstEdges).thenCompose(pages -> {
+            List<EdgeRecord> edges = pages.getFirst().items();
+            boolean isWholeList = edges.size() < limit && !pages.getFirst().hasNext();
+            int untestedCount = isWholeList ? read.addedCount : query.limit() - edges.size();
+            return readNeighbors(state, read, edges)
+                    .thenApply(neighbors ->
+                            read.laterFilters.testResult(edges, untestedCount, neighbors) == Verdict.PASSES);
+        });
     }
 
     /** Returns those of {@code edges} that may pass the filters of {@code read}. */

@@ -37,8 +37,14 @@ public interface EdgeTest {
     /** {@code neighbor} is the vertex at the other end of {@code edge}, or null if that is not known. */
     Verdict testEdge(EdgeRecord edge, @Nullable VertexRecord neighbor);
 
-    /** Returns whether one of {@code edges}, the result of the read, passes the later steps. {@code neighbors} is as in {@link #testEdge}. */
-    default Verdict testResult(List<EdgeRecord> edges, Function<EdgeRecord, @Nullable VertexRecord> neighbors) {
+    /**
+     * Returns whether one of {@code edges} passes the later steps.
+     *
+     * @param untestedCount the most edges that the result of the read has besides {@code edges}
+     * @param neighbors as in {@link #testEdge}
+     */
+    default Verdict testResult(
+            List<EdgeRecord> edges, int untestedCount, Function<EdgeRecord, @Nullable VertexRecord> neighbors) {
         return Verdict.of(!edges.isEmpty());
     }
 

@@ -16,10 +16,10 @@ record EdgeEvaluator(List<PlanNode> nodes, Remainder remainder, Window window) i
      * The rows that steps such as {@code tail()} select by position before an aggregate.
      *
      * @param earlierNodeCount the number of nodes before the first such step
-     * @param skippedCount the most rows that such a step skips before a filter
-     * @param size the fewest rows that such a step passes to a later filter, or {@link PlanNode#UNBOUNDED}
+     * @param size the fewest rows that such a step passes to a later filter, {@link PlanNode#UNBOUNDED} without such a step, or 0 if no
+     *     row provably passes it
      */
-    record Window(int earlierNodeCount, long skippedCount, long size) {}
+    record Window(int earlierNodeCount, long size) {}
 
     /** The position of a traverser at a vertex whose record is not known. */
     private static final Object UNKNOWN_VERTEX = new Object();
@@ -52,29 +52,33 @@ record EdgeEvaluator(List<PlanNode> nodes, Remainder remainder, Window window) i
         }
     }
 
-    /** Rows are in no known order, so a passing edge is a match only if the failing ones are too few to fill the window. */
+    /** Rows are in no known order, so a passing edge is a match only if the failing and the untested ones are too few to fill the window. */
     @Override
-    public Verdict testResult(List<EdgeRecord> edges, Function<EdgeRecord, @Nullable VertexRecord> neighbors) {
-        boolean isBounded = window.size != PlanNode.UNBOUNDED;
-        EdgeEvaluator earlierTests = new EdgeEvaluator(nodes.subList(0, window.earlierNodeCount), remainder, window);
-        long passingCount = 0;
-        long displacingCount = 0;
-        boolean hasUnknown = false;
-        for (int index = 0; index < edges.size() && (isBounded || passingCount <= window.skippedCount); index++) {
-            EdgeRecord edge = edges.get(index);
+    public Verdict testResult(
+            List<EdgeRecord> edges, int untestedCount, Function<EdgeRecord, @Nullable VertexRecord> neighbors) {
+        if (window.size == 0) {
+            return Verdict.FAILS;
+        }
+        Verdict best = Verdict.FAILS;
+        long displacingCount = untestedCount;
+        for (EdgeRecord edge : edges) {
             VertexRecord neighbor = neighbors.apply(edge);
             Verdict verdict = testEdge(edge, neighbor);
-            hasUnknown |= verdict == Verdict.UNKNOWN;
-            if (verdict == Verdict.PASSES) {
-                passingCount++;
-            } else if (isBounded && earlierTests.testEdge(edge, neighbor) != Verdict.FAILS) {
+            best = best.or(verdict);
+            if (window.size == PlanNode.UNBOUNDED) {
+                if (best == Verdict.PASSES) {
+                    return best;
+                }
+            } else if (verdict != Verdict.PASSES && mayReachWindow(edge, neighbor)) {
                 displacingCount++;
             }
         }
-        if (passingCount > window.skippedCount && displacingCount < window.size) {
-            return Verdict.PASSES;
-        }
-        return hasUnknown ? Verdict.UNKNOWN : Verdict.FAILS;
+        return displacingCount < window.size ? best : best.and(Verdict.UNKNOWN);
+    }
+
+    private boolean mayReachWindow(EdgeRecord edge, @Nullable VertexRecord neighbor) {
+        return new EdgeEvaluator(nodes.subList(0, window.earlierNodeCount), remainder, window).testEdge(edge, neighbor)
+                != Verdict.FAILS;
     }
 
     /** Returns whether {@code steps} have a result for a traverser at {@code position}. */

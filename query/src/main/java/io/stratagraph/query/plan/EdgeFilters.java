@@ -5,8 +5,12 @@ import io.stratagraph.transaction.EdgeTest;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The {@code nodes} after a read of edges that an {@link EdgeEvaluator} can evaluate. */
-public record EdgeFilters(List<PlanNode> nodes, Remainder remainder) {
+/**
+ * The {@code nodes} after a read of edges that an {@link EdgeEvaluator} can evaluate.
+ *
+ * @param readsOneList whether the result of one query at one vertex is provably the whole input of the {@code nodes}
+ */
+public record EdgeFilters(List<PlanNode> nodes, Remainder remainder, boolean readsOneList) {
     /** What follows the {@code nodes}. */
     public enum Remainder {
         /** The end of their plan. */
@@ -18,13 +22,19 @@ public record EdgeFilters(List<PlanNode> nodes, Remainder remainder) {
         CONDITION
     }
 
-    public static final EdgeFilters NONE = new EdgeFilters(List.of(), Remainder.PROJECTION);
+    public static final EdgeFilters NONE = new EdgeFilters(List.of(), Remainder.PROJECTION, false);
 
     /** Describes {@code steps}, which follow a read of edges. */
-    public static EdgeFilters of(List<PlanNode> steps) {
+    public static EdgeFilters of(List<PlanNode> steps, boolean readsOneList) {
         List<PlanNode> evaluable =
                 steps.stream().takeWhile(EdgeFilters::isEvaluable).toList();
-        return new EdgeFilters(evaluable, classifyRemainder(steps.subList(evaluable.size(), steps.size())));
+        return new EdgeFilters(
+                evaluable, classifyRemainder(steps.subList(evaluable.size(), steps.size())), readsOneList);
+    }
+
+    /** Returns these filters for a read whose result takes several queries. */
+    public EdgeFilters withSeveralLists() {
+        return new EdgeFilters(nodes, remainder, false);
     }
 
     private static Remainder classifyRemainder(List<PlanNode> steps) {
@@ -52,7 +62,7 @@ public record EdgeFilters(List<PlanNode> nodes, Remainder remainder) {
             } else if (combined == Remainder.AGGREGATE) {
                 // An edge for which a by() has no result is not aggregated, so it must not exempt the read.
                 node.children().stream()
-                        .filter(child -> Plans.containsNode(child, EdgeFilters::mayReject))
+                        .filter(child -> !child.stream().allMatch(EdgeFilters::alwaysHasResult))
                         .forEach(child -> tests.add(new PlanNode.Exists(List.of(child), false)));
                 tests.add(node);
             }
@@ -67,25 +77,26 @@ public record EdgeFilters(List<PlanNode> nodes, Remainder remainder) {
                 tests.stream().filter(node -> !ignoresContent(node)).toList(), combined, findWindow(tests));
     }
 
-    /** {@code tests} ends with a filter, so each step in it that selects rows by position precedes one. */
-    private static EdgeEvaluator.Window findWindow(List<PlanNode> tests) {
-        long skippedCount = tests.stream()
-                .mapToLong(node -> node instanceof PlanNode.Range range ? range.low() : 0)
-                .max()
-                .orElse(0);
+    /**
+     * {@code tests} ends with a filter, so each step in it that selects rows by position precedes one. The edges of one list prove
+     * nothing about the result of such a step if other lists enter it too, or if any step skips rows.
+     */
+    private EdgeEvaluator.Window findWindow(List<PlanNode> tests) {
         long earlierNodeCount = tests.stream()
                 .takeWhile(node -> getRetainedRowCount(node) == PlanNode.UNBOUNDED)
                 .filter(node -> !ignoresContent(node))
                 .count();
         long size =
                 tests.stream().mapToLong(EdgeFilters::getRetainedRowCount).min().orElse(PlanNode.UNBOUNDED);
-        return new EdgeEvaluator.Window((int) earlierNodeCount, skippedCount, size);
+        boolean isProvable = (readsOneList || size == PlanNode.UNBOUNDED)
+                && nodes.stream().noneMatch(node -> node instanceof PlanNode.Range range && range.low() > 0);
+        return new EdgeEvaluator.Window((int) earlierNodeCount, isProvable ? size : 0);
     }
 
     /** Returns the number of rows that suffices to displace another at {@code node}. */
     private static long getRetainedRowCount(PlanNode node) {
         return switch (node) {
-            case PlanNode.Range range when range.high() != PlanNode.UNBOUNDED -> range.high() - range.low();
+            case PlanNode.Range range -> range.high();
             case PlanNode.Tail tail -> tail.count();
             case PlanNode.Dedup dedup when !dedup.children().isEmpty() -> 1;
             default -> PlanNode.UNBOUNDED;
@@ -95,6 +106,10 @@ public record EdgeFilters(List<PlanNode> nodes, Remainder remainder) {
     /** {@code values(key)} has no result for an element without that key. */
     private static boolean mayReject(PlanNode node) {
         return node instanceof PlanNode.Filter || node instanceof PlanNode.ReadProperties;
+    }
+
+    private static boolean alwaysHasResult(PlanNode node) {
+        return node instanceof PlanNode.Endpoint || node instanceof PlanNode.Identify;
     }
 
     private static boolean isEvaluable(PlanNode node) {

@@ -35,7 +35,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Races the spellings of get-or-create through two front servers. In a script, KEY and VALUE are placeholders. */
 @Tag("cluster")
@@ -301,7 +300,14 @@ class ConcurrentUpsertTest {
                 "outE('sent').order().by(values('time').math('0 - _')).limit(1).has('state', 'open')",
                 "outE('sent').order().by('time').skip(1).has('state', 'open')",
                 "outE('sent').order().by('time', desc).dedup().by('topic').has('state', 'open')",
-                "outE('sent').dedup().by('reference')"
+                "outE('sent').dedup().by('reference')",
+                "outE('sent').order().by('time').skip(1).skip(1).has('time')",
+                "outE('sent').skip(2)",
+                "outE('sent').range(2, 5)",
+                "out('sent').range(2, 5)",
+                "bothE('sent').order().by('rank').limit(1).has('state', 'open')",
+                "bothE('sent').order().by('rank', desc).tail(1).has('state', 'open')",
+                "union(identity(), __.in('sent')).outE('sent').order().by('rank').limit(1).has('state', 'open')"
             })
     void validatesALookupWhoseOnlyMatchALaterStepDiscards(String lookup) {
         for (String condition : List.of("LOOKUP.count().is(0)", "where(LOOKUP).count().is(0)")) {
@@ -320,20 +326,53 @@ class ConcurrentUpsertTest {
                 "outE('sent').order().by('time').tail(1).values('time').sum().is(2)",
                 "outE('sent').order().by('time', desc).limit(2).inV().has('tier', 'gold').count().is(1)",
                 "outE('sent').where(inV().has('tier', 'gold')).limit(1).values('time').sum().is(1)",
-                "outE('sent').skip(1).count().is(1)"
+                "where(outE('sent').order().by('time', desc).limit(2).has('state', 'open').count().is(1))",
+                "where(bothE('sent').order().by('time', desc).limit(2).count().is(2))"
             })
     void admitsACheckWhoseMatchNoStepDiscards(String check) {
         SOURCES.forEach(source ->
                 assertThat(tryAddBothOpenEdges(source, check)).as(source).isTrue());
     }
 
-    /** Each direction is a read of its own, which does not know that an edge of the other has displaced its match. */
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void validatesALookupWhoseMatchAnEdgeOfAnotherListDisplaces() {
-        assertThat(tryAddBothOpenEdges(
-                        "g.", "bothE('sent').order().by('rank').limit(1).has('state', 'open').count().is(0)"))
-                .isFalse();
+    /** The vertex has {@code openCount} open edges and then a closed one. Each transaction adds an open one that is newer. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            1   | ADD.V(AA).outE('sent').order().by('time', desc).limit(2).has('state', 'open').count().is(1)        | false
+            1   | ADD.V(AA).local(outE('sent').order().by('time', desc).limit(2)).has('state', 'open').count().is(1) | false
+            1   | ADD.outV().where(outE('sent').order().by('time', desc).limit(2).has('state', 'open').count().is(1)) | false
+            1   | ADD.outV().where(outE('sent').order().by('time').tail(2).has('state', 'open').count().is(1))       | false
+            300 | where(outE('sent').order().by('time').tail(1).inV().has('state', 'open').count().is(0)).ADD        | false
+            1   | where(local(outE('sent').inV()).has('tier', 'gold')).count().is(0).V(AA).ADD                       | false
+            300 | ADD.outV().where(outE('sent').order().by('time', desc).limit(10).has('state', 'open').count().is(9)) | true
+            300 | where(outE('sent').order().by('time', desc).limit(10).has('state', 'open').count().is(9)).ADD      | true
+            300 | where(outE('sent').order().by('time', desc).limit(10).values('time').sum().is(gt(0))).ADD          | true
+            """)
+    void exemptsAWindowOnlyIfItProvablyHasAStoredMatch(int openCount, String steps, boolean bothCommit) {
+        for (String source : SOURCES) {
+            String sender = "sender" + NEXT_VALUE.getAndIncrement();
+            g.addV().property(T.id, sender).iterate();
+            g.inject(IntStream.rangeClosed(0, openCount).boxed().toList())
+                    .unfold()
+                    .as("time")
+                    .addE("sent")
+                    .from(__.V(sender))
+                    .to(__.addV())
+                    .property("time", __.select("time"))
+                    .property(
+                            "state",
+                            __.choose(__.select("time").is(openCount), __.constant("closed"), __.constant("open")))
+                    .as("edge")
+                    .inV()
+                    .property("state", __.select("edge").values("state"))
+                    .iterate();
+            String script = (source + "V(AA)." + steps)
+                    .replace(
+                            "ADD",
+                            "addE('sent').to(addV().property([tier: 'gold', state: 'open'])).property([time: 1000, state: 'open'])")
+                    .replace("AA", "'" + sender + "'");
+
+            assertThat(tryCommitTwice(script)).as(script).isEqualTo(bothCommit);
+        }
     }
 
     private static boolean tryAddBothOpenEdges(String source, String condition) {
@@ -348,6 +387,11 @@ class ConcurrentUpsertTest {
                 .V('senderVALUE').addE('sent').to(addV().property('tier', 'gold')).
                   property([time: 3, state: 'open', topic: 'v', rank: 0, reference: 'r'])
                 """).replace("VALUE", value);
+        return tryCommitTwice(script);
+    }
+
+    /** Runs {@code script} in two overlapping snapshot transactions. Returns whether the second commits too. */
+    private static boolean tryCommitTwice(String script) {
         return tryCommitSecond(runTwoTransactions(inside -> {
             if (JavaTranslator.of(inside.with("isolation", "snapshot"))
                     .translate(Query.parseTraversal(script, Map.of()))

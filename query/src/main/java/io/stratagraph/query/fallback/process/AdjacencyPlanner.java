@@ -91,7 +91,8 @@ final class AdjacencyPlanner {
         plan.add(new Range(0, mayRejectResults ? NO_LIMIT : limit));
         Step<?, ?> consumer =
                 next instanceof RangeGlobalStepContract ? StepPatterns.skipBarriers(next.getNextStep()) : next;
-        if (mayCount && consumer instanceof CountGlobalStep) {
+        boolean skipsResults = next instanceof RangeGlobalStepContract<?> range && range.getLowRange() > 0;
+        if (mayCount && !skipsResults && consumer instanceof CountGlobalStep) {
             plan.add(new Reduce(Reduction.COUNT));
         }
         EdgeTest laterFilters = step.returnsEdge() ? EdgeFilterTranslator.translateLaterSteps(step) : EdgeTest.NONE;

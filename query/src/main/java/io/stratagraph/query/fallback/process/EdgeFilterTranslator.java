@@ -16,6 +16,8 @@ import org.apache.tinkerpop.gremlin.process.traversal.NotP;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
+import org.apache.tinkerpop.gremlin.process.traversal.lambda.IdentityTraversal;
+import org.apache.tinkerpop.gremlin.process.traversal.lambda.TokenTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.lambda.ValueTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.step.TraversalParent;
 import org.apache.tinkerpop.gremlin.process.traversal.step.branch.BranchStep;
@@ -37,6 +39,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.filter.TailGlobalStep
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.TraversalFilterStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.CoalesceStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.CountGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.GraphStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.IdStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.MaxGlobalStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.MeanGlobalStep;
@@ -44,11 +47,14 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.map.MinGlobalStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.NoOpBarrierStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.OrderGlobalStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.PropertiesStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.ScalarMapStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.SumGlobalStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.VertexStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.IdentityStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.EmptyStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.HasContainer;
 import org.apache.tinkerpop.gremlin.process.traversal.util.ConnectiveP;
+import org.apache.tinkerpop.gremlin.structure.Direction;
 import org.apache.tinkerpop.gremlin.structure.Graph;
 
 /** Describes the steps after a read of edges as the plan nodes that {@link EdgeFilters} evaluates. */
@@ -60,8 +66,23 @@ final class EdgeFilterTranslator {
 
     private EdgeFilterTranslator() {}
 
-    static EdgeTest translateLaterSteps(Step<?, ?> read) {
-        return EdgeFilters.of(translateSteps(read.getNextStep())).withUse(findUse(read.getTraversal()));
+    static EdgeTest translateLaterSteps(VertexStep<?> read) {
+        boolean readsOneList = read.getDirection() != Direction.BOTH && hasSingleInput(read);
+        return EdgeFilters.of(translateSteps(read.getNextStep()), readsOneList).withUse(findUse(read.getTraversal()));
+    }
+
+    /** Returns whether at most one traverser provably reaches {@code step} between two resets of its traversal. */
+    private static boolean hasSingleInput(Step<?, ?> step) {
+        Step<?, ?> previous = step.getPreviousStep();
+        return switch (previous) {
+            case EmptyStep<?, ?> _ ->
+                step.getTraversal().isRoot()
+                        || step.getTraversal().getParent().getGlobalChildren().isEmpty();
+            case GraphStep<?, ?> start -> start.getIds().length == 1 && hasSingleInput(start);
+            case FilterStep<?> _, NoOpBarrierStep<?> _, IdentityStep<?> _, ScalarMapStep<?, ?> _ ->
+                hasSingleInput(previous);
+            default -> false;
+        };
     }
 
     private static ResultUse findUse(Traversal.Admin<?, ?> traversal) {
@@ -144,8 +165,11 @@ final class EdgeFilterTranslator {
             case IdentityStep<?> _, NoOpBarrierStep<?> _ -> {}
             // The direction of a sort does not matter.
             case OrderGlobalStep<?, ?> _ ->
-                nodes.add(new PlanNode.Sort(translateChildren(step), List.of(), null, PlanNode.UNBOUNDED));
-            case DedupGlobalStep<?> _ -> nodes.add(new PlanNode.Dedup(translateChildren(step), false));
+                nodes.add(new PlanNode.Sort(translateOperands(step), List.of(), null, PlanNode.UNBOUNDED));
+            case DedupGlobalStep<?> dedup ->
+                nodes.add(new PlanNode.Dedup(
+                        dedup.getScopeKeys().isEmpty() ? translateOperands(step) : List.of(List.of(OPAQUE_STEP)),
+                        false));
             case RangeGlobalStepContract<?> range ->
                 nodes.add(new PlanNode.Range(
                         range.getLowRange(), range.getHighRange() < 0 ? PlanNode.UNBOUNDED : range.getHighRange()));
@@ -164,6 +188,17 @@ final class EdgeFilterTranslator {
         return ((TraversalParent) parent)
                 .getLocalChildren().stream()
                         .map(EdgeFilterTranslator::translateChild)
+                        .toList();
+    }
+
+    /** A token or the identity has a result for every input, as {@code id()} has. */
+    private static List<List<PlanNode>> translateOperands(Step<?, ?> parent) {
+        return ((TraversalParent) parent)
+                .getLocalChildren().stream()
+                        .map(child ->
+                                (Object) child instanceof TokenTraversal || (Object) child instanceof IdentityTraversal
+                                        ? List.<PlanNode>of(new PlanNode.Identify())
+                                        : translateChild(child))
                         .toList();
     }
 

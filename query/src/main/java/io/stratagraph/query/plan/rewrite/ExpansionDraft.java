@@ -61,11 +61,11 @@ final class ExpansionDraft {
     }
 
     /** An expansion of an inlined child plan gets further {@code steps} after it has been restricted. */
-    void setLaterSteps(List<PlanNode> steps) {
+    void setLaterSteps(List<PlanNode> steps, boolean readsOneList) {
         if (output == Output.EDGES) {
-            laterFilters = EdgeFilters.of(steps);
-        } else if (order != null || !filter.filters().isEmpty()) {
-            laterFilters = EdgeFilters.of(Plans.concatenate(List.of(new Endpoint(null)), steps));
+            laterFilters = EdgeFilters.of(steps, readsOneList);
+        } else if (order != null || !filter.filters().isEmpty() || !laterFilters.equals(EdgeFilters.NONE)) {
+            laterFilters = EdgeFilters.of(Plans.concatenate(List.of(new Endpoint(null)), steps), readsOneList);
         }
     }
 
@@ -83,7 +83,7 @@ final class ExpansionDraft {
         AdjacencyQuery first = createQuery(directions.getFirst());
         List<AdjacencyQuery> queries =
                 directions.size() == 1 ? List.of(first) : List.of(first, createQuery(directions.getLast()));
-        return new Expand(queries, includesTies, bound, laterFilters);
+        return new Expand(queries, includesTies, bound, includesTies ? laterFilters.withSeveralLists() : laterFilters);
     }
 
     private AdjacencyQuery createQuery(Direction direction) {

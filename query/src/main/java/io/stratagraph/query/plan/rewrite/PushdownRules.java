@@ -148,14 +148,15 @@ public final class PushdownRules {
         if (isUnrestricted && draft.output == Output.EDGES) {
             draft.filter = takeFilters(next, draft.filter, false);
         }
-        draft.setLaterSteps(plan.subList(next, plan.size()));
+        boolean readsOneList = hasSingleInput && expand.queries().size() == 1;
+        draft.setLaterSteps(plan.subList(next, plan.size()), readsOneList);
         if (isUnrestricted) {
             draft.neighbor = draft.neighbor == null ? takeNeighbor(draft, next) : draft.neighbor;
-            planOrder(draft, next, hasSingleInput && expand.queries().size() == 1);
+            planOrder(draft, next, readsOneList);
         }
         if (draft.bound == null && !mayRejectResults(draft, next)) {
             skipEdges(draft, next);
-            planLimit(draft, next, hasSingleInput && expand.queries().size() == 1);
+            planLimit(draft, next, readsOneList);
             skipEdges(draft, next);
             planCount(draft, next);
         }
@@ -238,7 +239,8 @@ public final class PushdownRules {
         if (draft.output == Output.EDGES && findNode(next) instanceof Endpoint) {
             next = skipLabels(next + 1);
         }
-        PlanNode consumer = findNode(findNode(next) instanceof Range ? next + 1 : next);
+        // Snapshot isolation takes a count above 0 for a match, which a skip may discard.
+        PlanNode consumer = findNode(findNode(next) instanceof Range range && range.low() == 0 ? next + 1 : next);
         if (draft.order == null && consumer instanceof Reduce reduce && reduce.reduction() == Reduction.COUNT) {
             draft.output = Output.COUNT;
             draft.keys = null;
