@@ -60,3 +60,8 @@ later commits are then above the cursor, so there is no gap. A repair discards t
 
 Eight of the model's nine broken variants are deliberate bugs, with three more for expiry and epochs. The ninth, a sealed partition that omits its successors, needs splits.
 Two of them were missed at first: a paused leader steps down before it serves the pull, and no test sent a prepare with an old attempt timestamp. Both tests are now directed.
+
+A test by an independent model found two more faults. The cursor's text began with the epoch, so after a restart a reader that compared it with an earlier current cursor stopped at
+20 of 100 transactions; the epoch now comes last. And `changes tail` did not retry its discovery of the front servers during an election.
+
+[The cost](../measurements/change-feed-cost.md) is measured separately.

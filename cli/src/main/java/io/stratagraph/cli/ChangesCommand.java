@@ -11,6 +11,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -70,7 +71,9 @@ final class ChangesCommand {
             if (cursor != null && since != null) {
                 throw new ParameterException(command.commandLine(), "--from and --since exclude each other");
             }
-            FrontServers servers = endpoint.discoverServers(output);
+            // Fails at once, without retries, if the endpoint is wrong.
+            endpoint.createClient().bindToCluster();
+            FrontServers servers = callWithRetries(() -> endpoint.discoverServers(output));
             PrintWriter out = command.commandLine().getOut();
             boolean startsAtPresent = cursor == null && since == null;
             ChangesResponse page = fetchPage(servers, 0);
@@ -97,10 +100,15 @@ final class ChangesCommand {
             byte[] query = ("limit=" + PAGE_LIMIT + "&wait=" + waitSeconds + formatParameter("cursor", cursor)
                             + formatParameter("since", since) + formatParameter("labels", labels))
                     .getBytes(StandardCharsets.UTF_8);
-            return ChangesResponse.BODY_CODEC.fromBytes(Retries.callWithRetries(
+            return ChangesResponse.BODY_CODEC.fromBytes(callWithRetries(
+                    () -> servers.callServer(0, server -> server.call(ChangesResponse.OPERATION, query))));
+        }
+
+        private <R> R callWithRetries(Supplier<R> attempt) {
+            return Retries.callWithRetries(
                     stopsAtCurrent ? OUTAGE_TIMEOUT : NO_TIMEOUT,
                     failure -> output.printProgress("Retrying after " + failure.getMessage()),
-                    () -> servers.callServer(0, server -> server.call(ChangesResponse.OPERATION, query))));
+                    attempt);
         }
 
         private static String formatParameter(String name, @Nullable String value) {

@@ -37,9 +37,17 @@ class ChangeLinesTest {
     void formatsOneLinePerTransaction() throws IOException {
         assertThat(formatWrite(PropertyValue.of("flagged")))
                 .isEqualTo(
-                        "{\"cursor\":\"00000000000000070000000000000005800000000000000a\",\"transaction\":\"000000000000000a\","
+                        "{\"cursor\":\"0000000000000005800000000000000a0000000000000007\",\"transaction\":\"000000000000000a\","
                                 + "\"commit_time\":\"1970-01-01T00:00:01.000Z\",\"user\":\"ops\",\"changes\":[{\"op\":\"update\",\"element\":\"vertex\","
                                 + "\"id\":\"c-1\",\"label\":\"card\",\"properties\":{\"key\":\"flagged\"},\"removed_properties\":[]}]}\n");
+    }
+
+    @Test
+    void aCursorSortsByVersionAcrossEpochs() {
+        FeedCursor earlier = new FeedCursor(8, new Version(5, -1));
+
+        assertThat(earlier.toString()).isLessThan(new FeedCursor(7, new Version(5, 1)).toString());
+        assertThat(FeedCursor.parse(earlier.toString())).isEqualTo(earlier);
     }
 
     @SuppressWarnings("JavaUtilDate") // Drivers send it.

@@ -16,24 +16,24 @@ public record FeedCursor(long epoch, Version version) {
     public static FeedCursor parse(String text) {
         if (text.length() != 3 * FIELD_LENGTH
                 || !text.chars().allMatch(HexFormat::isHexDigit)
-                || parseField(text, 1) < 0) {
+                || parseField(text, 0) < 0) {
             throw StratagraphException.invalidRequest("cursor='%.60s' is malformed; a cursor has %d hexadecimal digits"
                     .formatted(text, 3 * FIELD_LENGTH));
         }
         return new FeedCursor(
-                parseField(text, 0), new Version(parseField(text, 1), parseField(text, 2) ^ Long.MIN_VALUE));
+                parseField(text, 2), new Version(parseField(text, 0), parseField(text, 1) ^ Long.MIN_VALUE));
     }
 
     private static long parseField(String text, int index) {
         return HexFormat.fromHexDigitsToLong(text, index * FIELD_LENGTH, (index + 1) * FIELD_LENGTH);
     }
 
-    /** Returns the form that users see. Of two cursors that one reader gets, the later is the higher string. */
+    /** Returns the form that users see. It sorts by version, whatever the epochs are. */
     @Override
     public String toString() {
         HexFormat hex = HexFormat.of();
-        return hex.toHexDigits(epoch)
-                + hex.toHexDigits(version.commitTimestamp())
-                + hex.toHexDigits(version.transactionId() ^ Long.MIN_VALUE);
+        return hex.toHexDigits(version.commitTimestamp())
+                + hex.toHexDigits(version.transactionId() ^ Long.MIN_VALUE)
+                + hex.toHexDigits(epoch);
     }
 }
