@@ -84,3 +84,5 @@ I expected the epoch in an entry to be redundant, since a recovery elects new le
 The leader's own check of the epoch is not covered: 600 such seeds pass without it.
 
 One run of the fault runner for 300 s, with `--front-cache-percent=20` and 200 benchmark operations a second, found no violation.
+
+After the rules for hot keys, about 800 seeds of `--lose-majority` passed without the epoch of an entry. That rule still needs a scripted test.
