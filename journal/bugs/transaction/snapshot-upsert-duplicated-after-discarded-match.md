@@ -8,5 +8,5 @@
   a window over several lists, the edges beyond the first 256, and the transaction's own edge, which displaces a stored one.
 - **Fix.** A match [must be proven](../../decisions/snapshot-upsert-rule.md#decision). Every edge that was not tested counts as failing.
 - **Rejected.** Treating every such step as an unevaluated condition would make `limit(10).values('amount').sum()` conflict at a busy vertex.
-- **Tests.** `ConcurrentUpsertTest.validatesALookupWhoseOnlyMatchALaterStepDiscards` and `exemptsAWindowOnlyIfItProvablyHasAStoredMatch`. Nine of their rows failed after the first fix.
+- **Tests.** `ConcurrentUpsertTest.validatesALookupWhoseOnlyMatchALaterStepDiscards` and `exemptsAWindowOnlyIfItProvablyHasAStoredMatch`. Ten of their rows failed after the first fix.
   `admitsACheckWhoseMatchNoStepDiscards` guards the checks.

@@ -341,7 +341,7 @@ class ConcurrentUpsertTest {
             1   | ADD.V(AA).local(outE('sent').order().by('time', desc).limit(2)).has('state', 'open').count().is(1) | false
             1   | ADD.outV().where(outE('sent').order().by('time', desc).limit(2).has('state', 'open').count().is(1)) | false
             1   | ADD.outV().where(outE('sent').order().by('time').tail(2).has('state', 'open').count().is(1))       | false
-            300 | where(outE('sent').order().by('time').tail(1).inV().has('state', 'open').count().is(0)).ADD        | false
+            300 | outE('sent').order().by('time').tail(1).inV().has('state', 'open').count().is(0).V(AA).ADD         | false
             1   | where(local(outE('sent').inV()).has('tier', 'gold')).count().is(0).V(AA).ADD                       | false
             300 | ADD.outV().where(outE('sent').order().by('time', desc).limit(10).has('state', 'open').count().is(9)) | true
             300 | where(outE('sent').order().by('time', desc).limit(10).has('state', 'open').count().is(9)).ADD      | true
@@ -356,7 +356,8 @@ class ConcurrentUpsertTest {
                     .as("time")
                     .addE("sent")
                     .from(__.V(sender))
-                    .to(__.addV())
+                    // Edges are stored in the order of these ids, so the closed one is the last.
+                    .to(__.addV().property(T.id, __.math("time + 1000").format(sender + "-%{_}")))
                     .property("time", __.select("time"))
                     .property(
                             "state",
