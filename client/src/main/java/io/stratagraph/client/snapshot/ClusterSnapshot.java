@@ -74,7 +74,7 @@ public final class ClusterSnapshot implements SnapshotSource, AutoCloseable {
     public static ClusterSnapshot pinSnapshot(Connection connection) {
         byte[] session = Retries.callWithRetries(() ->
                 connection.servers().callServer(0, server -> server.call(BackupMethods.BEGIN_OPERATION, new byte[0])));
-        return new ClusterSnapshot(connection, BackupMethods.SESSION_CODEC.fromBytes(session));
+        return new ClusterSnapshot(connection, Session.CODEC.fromBytes(session));
     }
 
     public Session getSession() {
@@ -177,7 +177,7 @@ public final class ClusterSnapshot implements SnapshotSource, AutoCloseable {
 
     /** A failure is harmless: the next renewal comes long before the idle timeout, which also releases the pins. */
     private void sendSession(String operation) {
-        byte[] body = BackupMethods.SESSION_CODEC.toBytes(session);
+        byte[] body = Session.CODEC.toBytes(session);
         try {
             Retries.callWithRetries(
                     FAILOVER_TIMEOUT,

@@ -42,7 +42,7 @@ public final class BackupOperations {
                 new AdminOperation(
                         BackupMethods.BEGIN_OPERATION,
                         Role.ADMIN,
-                        _ -> operations.beginSession(1).thenApply(BackupMethods.SESSION_CODEC::toBytes)),
+                        _ -> operations.beginSession(1).thenApply(Session.CODEC::toBytes)),
                 new AdminOperation(
                         BackupMethods.READ_OPERATION,
                         Role.ADMIN,
@@ -60,7 +60,7 @@ public final class BackupOperations {
     }
 
     private static PinnedSnapshot decodeSnapshot(byte[] body) {
-        return AdminOperation.decodeRequest(BackupMethods.SESSION_CODEC, body).snapshot();
+        return AdminOperation.decodeRequest(Session.CODEC, body).snapshot();
     }
 
     /** An index that became ready after the timestamp has replaced its predecessor, so the backup would have neither. */

@@ -59,7 +59,6 @@ public final class BackupMethods {
     /** How long a pin lasts without a read or a renewal. An interrupted job can be resumed within this time. */
     public static final Duration PIN_IDLE_TIMEOUT = Duration.ofMinutes(15);
 
-    public static final Codec<Session> SESSION_CODEC = Codec.of(Session::writeSession, Session::readSession);
     public static final Codec<List<VertexRecord>> VERTICES_CODEC = Codecs.forList(VertexRecord.CODEC);
     public static final Codec<List<ElementId>> IDS_CODEC = Codecs.forList(ElementId.CODEC);
     public static final Codec<List<EdgeRecord>> EDGES_CODEC = Codecs.forList(EdgeRecord.CODEC);
@@ -131,6 +130,9 @@ public final class BackupMethods {
             PinnedSnapshot snapshot,
             SchemaSpec schema,
             @Nullable FeedCursor cursor) {
+        /** Reads to the end of its input, so a session must be the last component of a record that contains it. */
+        public static final Codec<Session> CODEC = Codec.of(Session::writeSession, Session::readSession);
+
         private static final Codec<PinnedSnapshot> SNAPSHOT_CODEC = Codecs.forType(PinnedSnapshot.class);
         private static final Codec<FeedCursor> CURSOR_CODEC = Codecs.forType(FeedCursor.class);
 

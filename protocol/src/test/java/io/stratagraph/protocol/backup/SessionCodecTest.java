@@ -26,17 +26,32 @@ class SessionCodecTest {
         byte[] released = Codecs.forType(ReleasedSession.class)
                 .toBytes(new ReleasedSession(new ReleasedSnapshot(7, 8, HOLDERS), SCHEMA));
 
-        assertThat(BackupMethods.SESSION_CODEC.toBytes(session)).isEqualTo(released);
-        assertThat(BackupMethods.SESSION_CODEC.fromBytes(released)).isEqualTo(session);
+        assertThat(Session.CODEC.toBytes(session)).isEqualTo(released);
+        assertThat(Session.CODEC.fromBytes(released)).isEqualTo(session);
+    }
+
+    record JobState(String description, Session session) {}
+
+    record ReleasedJobState(String description, ReleasedSession session) {}
+
+    @Test
+    void keepsTheReleasedLayoutInsideAnotherRecord() {
+        JobState state = new JobState(
+                "export", new Session(PinnedSnapshot.fromLists(7, 8, List.of(0, 1), HOLDERS), SCHEMA, null));
+        byte[] released = Codecs.forType(ReleasedJobState.class)
+                .toBytes(new ReleasedJobState(
+                        "export", new ReleasedSession(new ReleasedSnapshot(7, 8, HOLDERS), SCHEMA)));
+
+        assertThat(Codecs.forType(JobState.class).toBytes(state)).isEqualTo(released);
+        assertThat(Codecs.forType(JobState.class).fromBytes(released)).isEqualTo(state);
     }
 
     @Test
     void keepsSparseIdsInTheirOrder() {
         Session session = new Session(PinnedSnapshot.fromLists(7, 8, List.of(900, 4), HOLDERS), SCHEMA, null);
 
-        PinnedSnapshot decoded = BackupMethods.SESSION_CODEC
-                .fromBytes(BackupMethods.SESSION_CODEC.toBytes(session))
-                .snapshot();
+        PinnedSnapshot decoded =
+                Session.CODEC.fromBytes(Session.CODEC.toBytes(session)).snapshot();
 
         assertThat(decoded.listPartitions()).containsExactly(900, 4);
         assertThat(decoded.getHolders(4)).containsExactly("c");
@@ -46,13 +61,12 @@ class SessionCodecTest {
     void refusesARepeatedId() {
         byte[] encoded = HexFormat.of().parseHex("0708" + "ffffffff07" + "020505" + "0000");
 
-        assertThatThrownBy(() -> BackupMethods.SESSION_CODEC.fromBytes(encoded))
-                .hasMessageContaining("partition=5 twice");
+        assertThatThrownBy(() -> Session.CODEC.fromBytes(encoded)).hasMessageContaining("partition=5 twice");
     }
 
     @Test
     void releasedDecoderRefusesSparseIds() {
-        byte[] encoded = BackupMethods.SESSION_CODEC.toBytes(
+        byte[] encoded = Session.CODEC.toBytes(
                 new Session(PinnedSnapshot.fromLists(7, 8, List.of(5, 4), HOLDERS), SCHEMA, null));
 
         assertThatThrownBy(() -> Codecs.forType(ReleasedSession.class).fromBytes(encoded))

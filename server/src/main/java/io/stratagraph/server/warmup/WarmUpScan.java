@@ -24,7 +24,7 @@ final class WarmUpScan {
         byte[] session = server.runOperation(BackupMethods.BEGIN_OPERATION, new byte[0]);
         try {
             PinnedSnapshot snapshot =
-                    BackupMethods.SESSION_CODEC.fromBytes(session).snapshot();
+                    BackupMethods.Session.CODEC.fromBytes(session).snapshot();
             int partition = snapshot.listPartitions().getFirst();
             String nodeName = snapshot.getPreferredHolder(partition);
             for (Selection selection : SELECTIONS) {

@@ -125,7 +125,7 @@ public final class Front {
     }
 
     BackupMethods.Session beginBackup() {
-        return BackupMethods.SESSION_CODEC.fromBytes(run(() -> BackupOperations.create(runtime, view)
+        return BackupMethods.Session.CODEC.fromBytes(run(() -> BackupOperations.create(runtime, view)
                 .getFirst()
                 .handler()
                 .apply(new byte[0], transactions.createContext(getDeadlineNanos()))));
