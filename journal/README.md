@@ -20,6 +20,9 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [data-loss-consent](decisions/data-loss-consent.md) | Requiring the operator's consent after a lost majority |
 | [recovery-epochs](decisions/recovery-epochs.md) | Detecting and repairing lost commits |
 | [replica-repair](decisions/replica-repair.md) | Rebuilds that finish under writes and over slow links |
+| [deferred-resume](decisions/deferred-resume.md) | Why a restarted metadata majority waits for a running voter |
+| [deactivating-an-absent-replica](decisions/deactivating-an-absent-replica.md) | Modelled, not built: surviving a reboot while another machine is down |
+| [write-path-on-storage](decisions/write-path-on-storage.md) | The profile of a write against the roofline |
 
 ## Cluster management
 
@@ -31,6 +34,8 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [warm-up](decisions/warm-up.md) | Compiling the request paths before a node is ready |
 | [rolling-upgrades](decisions/rolling-upgrades.md) | Upgrading without a stop |
 | [node-process](decisions/node-process.md) | One entry point and one set of JVM options |
+| [one-previous-release](decisions/one-previous-release.md) | Which releases run together, and how older data opens |
+| [sparse-partition-ids](decisions/sparse-partition-ids.md) | Partition states and sparse ids, with unchanged formats for dense clusters |
 
 ## Transactions
 
@@ -45,6 +50,10 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [upserts](decisions/upserts.md) | Concurrent upserts without a unique index |
 | [write-admission](decisions/write-admission.md) | Admitting a write by the cost of applying it |
 | [write-path-cpu](decisions/write-path-cpu.md) | The CPU of commits and lock checks |
+| [snapshot-upsert-rule](decisions/snapshot-upsert-rule.md) | What snapshot isolation validates of an upsert |
+| [search-lock-slices](decisions/search-lock-slices.md) | Testing search locks in slices without missing a match |
+| [search-refresh](decisions/search-refresh.md) | Repeating a write's searches at its commit timestamp |
+| [change-feed](decisions/change-feed.md) | Sorted ranges from storage, and no state for a reader |
 
 ## Reads and storage
 
@@ -64,6 +73,7 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [packed-answers](decisions/packed-answers.md) | Serving reads without creating objects |
 | [read-protocol](decisions/read-protocol.md) | Late results, windows and bounded waits |
 | [follower-reads](decisions/follower-reads.md) | Read barriers, forwarding and slow replicas |
+| [front-cache](decisions/front-cache.md) | A coherent cache on front servers, updated in place from a change stream |
 
 ## Indexes
 
@@ -86,6 +96,9 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [script-parser](decisions/script-parser.md) | Parsing scripts and decoding requests |
 | [query-semantics](decisions/query-semantics.md) | Optimizations that changed results |
 | [value-semantics](decisions/value-semantics.md) | Equality, sums and conversions |
+| [path-equality](decisions/path-equality.md) | Correcting the equality of paths without replacing TinkerPop's classes |
+| [vertex-property-ids-are-strings](decisions/vertex-property-ids-are-strings.md) | Unique ids of vertex properties |
+| [request-templates](decisions/request-templates.md) | Binding plans from the bytes of recurring requests |
 
 ## Clients and commands
 
@@ -99,6 +112,8 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [bulk-load](decisions/bulk-load.md) | Loading through ordinary transactions |
 | [csv-ambiguity](decisions/csv-ambiguity.md) | What the CSV loader refuses |
 | [restore-resume](decisions/restore-resume.md) | Resuming a restore, and keeping a load in its cluster |
+| [session-binding](decisions/session-binding.md) | Binding a session to the connection that ended its last transaction |
+| [lost-javascript-maps-are-tracked-at-run-time](decisions/lost-javascript-maps-are-tracked-at-run-time.md) | A marker in place of the flow analysis of JavaScript's empty maps |
 
 ## Scheduling and overload
 
@@ -132,6 +147,11 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [boundedness](measurements/boundedness.md) | What grows during an hour of load |
 | [figures-of-earlier-releases](measurements/figures-of-earlier-releases.md) | What the manual reported for releases 0.1.0 to 0.3.0 |
 | [time-at-full-size](measurements/time-at-full-size.md) | Where the time goes on 120 machines, against the limits |
+| [capacity-search](decisions/capacity-search.md) | How `bench capacity` searches |
+| [capacity-0.3.0](measurements/capacity-0.3.0.md) | The capacity of release 0.3.0 with both mixes |
+| [simulated-costs](decisions/simulated-costs.md) | Counts that repeat on any host |
+| [lean-request-path](measurements/lean-request-path.md) | The profile of a lane, each change's gain, and one that was reverted |
+| [change-feed-cost](measurements/change-feed-cost.md) | CPU, disk and reader latency with the change feed on and off |
 
 ## Verification
 
@@ -148,3 +168,4 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [fuzzer-differences](measurements/fuzzer-differences.md) | What the query fuzzers still report |
 | [weakened-checks](measurements/weakened-checks.md) | Reviews of changed and loosened tests |
 | [unreproduced-memory-and-clock-risks](decisions/unreproduced-memory-and-clock-risks.md) | Risks of memory and clocks that were not reproduced |
+| [fixes-of-known-bugs-under-test](measurements/fixes-of-known-bugs-under-test.md) | What an independent test of the fixes after 0.3.0 found |
