@@ -53,6 +53,26 @@ What they cost:
 - A follower lacks more of the vertices that were created since its last pass. It repeats the pass when a leader of its loop does, which is after misses of a tenth of the keys, and when it is idle.
 - The repeated scans became rarer as they added up, and stopped when the cache was 60 to 80% full. So that gain is largest for a young cluster whose data fits in memory, and nothing for one whose cache is full.
 
+## Together
+
+Three alternating runs of `40b8178e` and `8cf75c4a` on a quiet host of 32 cores, with 4 + 6 + 4 nodes and at most 0.03% of the time stolen. No request failed, and no answer was wrong.
+
+```sh
+bin/stratagraph bench capacity --launcher OTHER/bin/stratagraph --edges 1000000 --node-option=--warm-up=0 --write-percent 100 \
+  --start-rate 14000 --rates 18000 --warm-up 24 --duration 16 --final-checks 2000
+```
+
+| At 18,000 writes/s | Before | After |
+| --- | --- | --- |
+| Storage, us per write | 239.9; 228.7; 240.6 | **202.5; 198.9; 203.4** |
+| Front servers | 156.9; 153.3; 156.8 | 151.2; 149.7; 152.1 |
+| Index nodes | 39.9; 33.1; 34.0 | 31.1; 29.9; 31.7 |
+| Writes/s per core | 2,290; 2,409; 2,318 | 2,598; 2,642; 2,583 |
+| Write p50, ms | 10.3; 10.9; 10.9 | 10.8; 10.3; 10.8 |
+| Write p99, ms | 18.6; 18.1; 18.4 | 17.3; 16.6; 17.0 |
+
+Storage takes 16% less at the median. This is a fixed rate on a young cluster whose data fits in memory, which favors the change to warming. Neither the capacity nor a mix with reads was timed.
+
 ## Not built
 
 | Option | Reason |
