@@ -141,6 +141,23 @@ that only moved or follow a rename, it read only the removed lines, or only coun
 | `ConcurrentUpsertTest`, `GraphCommandTest`, `SnapshotJobsTest`, `RequestOptionsTest`, `DifferentialTest`, `ErasureTest` | Stricter |
 | All others | As strict: new names and signatures, or extracted methods |
 
+A second independent model read the later changes to existing tests and checkers up to b7567d49, and those of the partition states, the search refresh and the change feed.
+It ran none of them.
+
+| Test | Verdict |
+| --- | --- |
+| `AnswerCheckerTest` | As strict for the standard mix, and it now runs both mixes. The wrong amount is 99,999 in place of 1, which the windowed query's minimum would filter out; the same single operation must fail. The expiry case drops only `paid` edges. The assumption skips only the new test of bounds, for the mix that has none |
+| The simulator's `FeedScenario` | **Weaker, and kept.** Once any recovery has repaired the graph, the reader may be refused for the rest of that seed, so a false refusal after a repair passes. It also accepts a repair after a mere power cut. In return it now fails if a cursor survives a repair |
+| The simulator's `SerialReplay` | As strict. It replays one total order. Confirmed transactions follow the others of their timestamp, in the order of their confirmation; a seed without a refresh keeps the order by id |
+| The simulator's `ClusterNode` | The same assertions, but only one front server process in three uses the default protocol for searching writes |
+| `FeedPullTest`, the deposed leader | Stricter. It asserts that the old leader still believes that it leads |
+| `CommitDigestsTest` | Follows the deliberate change: a later id starts at 0. It pins constants where it compared with the code's own value |
+| `SessionCodecTest` | As strict. The released layout and the old decoder's refusal are still asserted |
+| `ExpiryTest`, `AbandonedResponseTest`, `ExamplesTest`, `SessionOutageTest` | As strict. They wait until the paused process has stopped; no assertion or timeout changed |
+| `ConcurrentUpsertTest`, `QuerySemanticsTest`, `JavaScriptEmptyMapTest`, `TransactionSessionTest`, `DifferentialTest`, `AccessTest`, `SearchRefreshTest` | Lines were only added |
+| `ErasureTest`, `WarmUpTest`, `RequestTableTest`, `PartitionSetTest`, `IntentLogTest` | Stricter |
+| `ContendedWritesTest`, `RecordedCostsTest`, `PartialFailureTest`, `CapacityBenchmarkTest`, `PlacementPlannerTest`, `StalledLaneDrainTest`, `LargeTextApplyTest` | As strict: visibility, names and signatures |
+
 ## Tests that had not been seen to fail
 
 An independent model undid each fix, or the line that carries it, and ran the tests. None needed a repair.
