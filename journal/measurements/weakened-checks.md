@@ -141,8 +141,8 @@ that only moved or follow a rename, it read only the removed lines, or only coun
 | `ConcurrentUpsertTest`, `GraphCommandTest`, `SnapshotJobsTest`, `RequestOptionsTest`, `DifferentialTest`, `ErasureTest` | Stricter |
 | All others | As strict: new names and signatures, or extracted methods |
 
-A second independent model read the later changes to existing tests and checkers up to b7567d49, and those of the partition states, the search refresh and the change feed.
-It ran none of them.
+A second independent model read the later changes to existing tests and checkers up to f0e10818, and those of the partition states, the search refresh and the change feed.
+It ran none of them, and only counted the lines of pure additions.
 
 | Test | Verdict |
 | --- | --- |
@@ -152,9 +152,11 @@ It ran none of them.
 | The simulator's `ClusterNode` | The same assertions, but only one front server process in three uses the default protocol for searching writes |
 | `FeedPullTest`, the deposed leader | Stricter. It asserts that the old leader still believes that it leads |
 | `CommitDigestsTest` | Follows the deliberate change: a later id starts at 0. It pins constants where it compared with the code's own value |
-| `SessionCodecTest` | As strict. The released layout and the old decoder's refusal are still asserted |
+| `SessionCodecTest` | **Was weaker, and is restored.** The feed's change replaced its only use of the derived codec, which a job's file relied on, so it missed [the broken resume](../bugs/client/job-cannot-be-resumed.md). `keepsTheReleasedLayoutInsideAnotherRecord` covers it. This review first missed that too |
 | `ExpiryTest`, `AbandonedResponseTest`, `ExamplesTest`, `SessionOutageTest` | As strict. They wait until the paused process has stopped; no assertion or timeout changed |
-| `ConcurrentUpsertTest`, `QuerySemanticsTest`, `JavaScriptEmptyMapTest`, `TransactionSessionTest`, `DifferentialTest`, `AccessTest`, `SearchRefreshTest` | Lines were only added |
+| `ConcurrentUpsertTest` | Stricter against duplicates: its expected failure is an ordinary row. It no longer admits `skip(1).count()` as a check, which the manual now calls a look-up, and it admits five other checks |
+| `JavaScriptEmptyMapTest` | Stricter against wrong matches. One row moved from the accepted queries to the refused ones: a harmless miss before a computed match is now refused, as the manual says |
+| `QuerySemanticsTest`, `TransactionSessionTest`, `DifferentialTest`, `AccessTest`, `SearchRefreshTest` | Lines were only added |
 | `ErasureTest`, `WarmUpTest`, `RequestTableTest`, `PartitionSetTest`, `IntentLogTest` | Stricter |
 | `ContendedWritesTest`, `RecordedCostsTest`, `PartialFailureTest`, `CapacityBenchmarkTest`, `PlacementPlannerTest`, `StalledLaneDrainTest`, `LargeTextApplyTest` | As strict: visibility, names and signatures |
 
