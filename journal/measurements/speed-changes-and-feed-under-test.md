@@ -11,7 +11,7 @@ The load average was 80 to 135 on 32 cores, so the rates were low and no latency
 | `changes tail` exited if it was started while a partition had no leader | In 4 fault runs, and directed | One that already ran retried | Fixed in 450b7c01. It still exits if its first endpoint refuses the connection, as intended |
 | A merge matched two vertices in place of one, after a lost JavaScript map, if a step had the missed key as its label or the match passed `order(local)` or `limit(local)` | 3 spellings | 0.3.0 refused them | Fixed in f7380973; all are refused |
 | Two snapshot upserts both committed after two `skip()` steps, or after adding an edge to a `limit(2)` window | 32 races of one run | The other spellings | Fixed in 2dab32a8; none remains |
-| A lost JavaScript map that is read by `select(values)` gives an incomplete match | On both GraphSON drivers | 0.3.0 refused it from release 3.7; GraphBinary is right | **Open**, and within the manual's "any other way" |
+| A lost JavaScript map that is read by `select(values)` gives an incomplete match | On both GraphSON drivers | 0.3.0 refused it from release 3.7; GraphBinary is right | Fixed afterwards, without an independent check |
 | With the front cache, and an order key whose values have several types, `limit()` without `order()` returns other edges than storage does | 4 of 4 runs | No difference with one type | **Open**, and documented |
 
 ## Histories under faults

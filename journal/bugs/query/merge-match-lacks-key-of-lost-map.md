@@ -12,3 +12,6 @@
 - **Cost.** An optional key of an empty map that is selected before a merge refuses the request, even if the match does not use it.
 - **What remains.** A map that is unfolded, and a key that a label in scope replaces at the start of a child traversal, are accepted. A correct program with an empty map sends the same request.
 - **Tests.** Nineteen rows of `JavaScriptEmptyMapTest.refusesAnEmptyMapThatIsMatchedComparedOrStored` failed before, nine of them after the first fix. `acceptsAnEmptyMapElsewhere` guards the exemptions.
+
+A second test found that `select(values)` and `select(keys)` read a lost map without a miss, where 0.3.0 had refused the request. Recording a miss in the map's own `keySet()` and `values()`
+would also have covered `by(values)`, but it failed 39 of the 146 test cases, because the server's own code enumerates these maps. The two steps now record it. `by(values)` stays open, like `unfold()`.

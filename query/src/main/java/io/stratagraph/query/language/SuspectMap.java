@@ -52,10 +52,17 @@ public class SuspectMap extends LinkedHashMap<Object, Object> {
     public boolean containsKey(@Nullable Object key) {
         boolean hasKey = super.containsKey(key);
         // Steps select by string keys. The prefetch probes every literal map for tokens such as T.id.
-        if (!hasKey && key instanceof String && HAS_MISSED_KEY.isBound() && isSuspect(this)) {
-            HAS_MISSED_KEY.get().set(true);
+        if (!hasKey && key instanceof String) {
+            recordMissedKey();
         }
         return hasKey;
+    }
+
+    /** Makes {@link #checkNoMissedKey} throw for the rest of the statement, unless this map is no longer suspect. */
+    public void recordMissedKey() {
+        if (HAS_MISSED_KEY.isBound() && isSuspect(this)) {
+            HAS_MISSED_KEY.get().set(true);
+        }
     }
 
     @Override

@@ -126,6 +126,8 @@ class JavaScriptEmptyMapTest {
                 "g.inject(rows).unfold().as('r').project('name', 'kind').by(select('r').select('whole').select('name')).by(select('r').select('lost').select('kind')).unfold().group().by(keys).by(select(values)).mergeV()",
                 "g.inject(rows).unfold().as('r').coalesce(select('r').select('lost').select('kind'), constant('k')).as('k').mergeV(project('name').by(select('k')))",
                 "g.inject(rows).unfold().as('r').select('lost').mergeV(project('name', 'kind').by(constant('a')).by(select('kind'))).as('kind')",
+                "g.inject(rows).unfold().as('r').mergeV(project('name', 'kind').by(select('r').select('whole').select('name')).by(select('lost').select(values).unfold()))",
+                "g.inject(rows).unfold().as('r').project('name', 'kind').by(select('r').select('whole').select('name')).by(select('lost').select(keys).unfold()).mergeV()",
                 "g.addV().property('tags', constant(lost))",
                 "g.inject(rows).unfold().select('lost').aggregate('m').constant(1).mergeE([(label): 'e', (from): Merge.outV, (to): 1]).option(Merge.outV, select('m').unfold())",
                 "g.inject(rows).unfold().select('lost').groupCount('m').mergeE([(label): 'e', (from): 1, (to): Merge.inV]).option(Merge.inV, select('m').select(keys).unfold())",

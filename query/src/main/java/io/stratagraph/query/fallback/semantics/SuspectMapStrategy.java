@@ -15,6 +15,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.TraversalStrategy;
+import org.apache.tinkerpop.gremlin.process.traversal.lambda.ColumnTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.lambda.ConstantTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.step.Mutating;
 import org.apache.tinkerpop.gremlin.process.traversal.step.Scoping;
@@ -29,6 +30,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.map.MergeElementStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.NoOpBarrierStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.SelectOneStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.SelectStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.TraversalMapStep;
 import org.apache.tinkerpop.gremlin.process.traversal.strategy.AbstractTraversalStrategy;
 
 /** Makes the steps that match or compare a computed value refuse a {@link SuspectMap}. Only a traversal that has one needs it. */
@@ -42,6 +44,8 @@ public final class SuspectMapStrategy extends AbstractTraversalStrategy<Traversa
             Steps.forEachStep(root, step -> {
                 if (step instanceof SelectOneStep || step instanceof SelectStep) {
                     ignoreHarmlessMisses(step, ((Scoping) step).getScopeKeys(), !harmlessSteps.contains(step));
+                } else if (selectsColumn(step) && !harmlessSteps.contains(step)) {
+                    recordColumnMisses(step);
                 }
             });
             Steps.forEachStep(root, SuspectMapStrategy::guardStep);
@@ -64,6 +68,21 @@ public final class SuspectMapStrategy extends AbstractTraversalStrategy<Traversa
                                     || input.path().hasLabel(key));
             return mayReachMatch && !selectsLabels ? input : Steps.substituteValue(input, new LinkedHashMap<>(map));
         });
+    }
+
+    /** {@code select(keys)} and {@code select(values)} miss every key that their input has lost. */
+    private static void recordColumnMisses(Step<?, ?> select) {
+        Steps.adaptInput(select, "recordMissedKeys", input -> {
+            if (input.get() instanceof SuspectMap map) {
+                map.recordMissedKey();
+            }
+            return input;
+        });
+    }
+
+    private static boolean selectsColumn(Step<?, ?> step) {
+        return step instanceof TraversalMapStep<?, ?> map
+                && map.getLocalChildren().getFirst() instanceof ColumnTraversal;
     }
 
     /** In {@code select('map').select('key')}, the first step has no purpose unless the second selects a key. */
