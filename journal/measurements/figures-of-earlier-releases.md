@@ -302,3 +302,8 @@ With 14 nodes on one host and half of the highest rate within the latency limits
 One vertex takes 5,000 writes a second beside 1,000 reads with a write p99 of 16 to 20 ms, and one counter takes 1,000
 increments a second with a p99 of 16 to 39 ms (release 0.1.0, `bench hot-key` and `bench counter`, three runs, 3 front and 4 storage
 processes on a busy 32-core host).
+
+## Simulator
+
+On development builds of 0.2.0, 3,000 default seeds and 2,000 with `--lose-majority` pass, and the tests catch every deliberate bug. A run of 100,000 seeds
+is [recorded](fault-runs-0.1.0.md#simulator) only for release 0.1.0.
