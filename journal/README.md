@@ -170,3 +170,4 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [unreproduced-memory-and-clock-risks](decisions/unreproduced-memory-and-clock-risks.md) | Risks of memory and clocks that were not reproduced |
 | [fixes-of-known-bugs-under-test](measurements/fixes-of-known-bugs-under-test.md) | What an independent test of the fixes after 0.3.0 found |
 | [speed-changes-and-feed-under-test](measurements/speed-changes-and-feed-under-test.md) | An independent test of the templates, the write path, the counters, the feed, the cache and the search refresh |
+| [open-work-after-the-first-changes](decisions/open-work-after-the-first-changes.md) | What the cache, the feed, splits and the failure fixes still lack |

@@ -1,0 +1,37 @@
+# Open work on the cache, the feed, splits and failures
+
+What the first changes after 0.3.0 left open, and the traps that they uncovered. Most of it is read from the code, not run.
+
+## Front cache
+
+- Look-ups took 44% of a lane before prefetching. Candidates: one entry for all short lists of a vertex and direction, no second look-up of a deferred key, and less allocation.
+- One loop applies the whole stream, at about 200 ns per uncached change and 2.5 us per cached one on a busy host. At 150,000 writes/s that is a core, and a saturated loop delays every hit. The lanes' queue of misses to it has no bound.
+- The stream is 73 bytes per change, or 30 MB/s per front server. Nothing stops fills or syncs at a low hit ratio. A leader change discards a partition's entries.
+- The replicated filter is not built. Its events need a hash of the property key, so that uncached rows are tested without decoding.
+- The deliberate bug `cache-ignore-epoch` passed about 800 seeds, and removing the epoch check of `ChangeStream.sync` passed 600. Both need a scripted test. The differential and Gherkin tests have not run with the cache.
+
+## Splits
+
+| Step | Trap |
+| --- | --- |
+| Begin | Creating a Raft group ends the cluster's recovery epoch, because its first election is unanimous. A target must adopt the map's epoch by a command of its own. Schema changes, shard builds and placement moves must exclude a transfer. `LoopAssignment.dropIdleLoops` runs only at the first map |
+| Copy | `FeedMethods.PULL` returns complete, sorted records with claims and both halves. `FeedLog.turnOn` starts the log without the schema, and `FeedRetention` must skip a transfer |
+| Handover | An incoming or retired partition refuses nothing yet; only routing avoids it. After a freeze, `Confirm` needs an abort record as a prepare does. A partition that stops serving must refuse `ChangeStream.sync`, and refreshes above its lease |
+| Index | A live replica adds no followers (`IntentPuller.sources`), and a reopened one follows its partitions in no order. `ShardVerifier` and `IndexRepairer` must take only serving partitions |
+| Recovery | A target does not inherit its source's digests. A target that was never created would block a recovery. After a loss of the metadata partition, `nextPartitionId` must rise above every stored id |
+| Feed | `FeedMerger` pulls only serving partitions. It must pull a retired source until it is deleted, and targets need `FeedLog.epochEnds` |
+| Status | `StatusReport.Partition` has no slot range or state, and commands of 0.3.0 refuse unknown JSON fields. The simulator's idle incoming and retired partitions must go once real splits run |
+
+## Search refresh and the feed
+
+- If an addition and a removal of a match both tie with a refreshing write, the feed can show the write between them. Fix that before the refresh is on by default. Its threshold of 16 partitions is an estimate, and under overload a write costs two refreshes and then all partitions.
+- A reader of `/changes` that never reads holds a response of up to 6 MB after its reservation ends. The feed has no metric for its size, and its steady state with trims is not measured.
+- `FeedScenario` accepts any refusal of the reader after a repair.
+
+## Failures
+
+- A recovery stalls for 30 s if partition A restarts after it has reported, while B keeps a pending transaction with A. `RecoveryCoordinator.advancePartition` polls only B. It should poll finished partitions too, and fail on `RESTARTED`.
+- A counter takes about three round trips per contending lane. Increments with an `idempotencyKey` still commit one at a time.
+- While any call of a lane waits for a leader, every old request leaves the load count, so only the memory limit bounds a second overload.
+- Followers no longer rescan a grown partition into their cache. The p99 after a failover that follows minutes of writes is not measured.
+- With default sizes, `fault-run --upgrade-from` wrote a history of 1.9 GB on a busy host, whose check had not ended after 9 minutes.
