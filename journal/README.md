@@ -152,6 +152,7 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [simulated-costs](decisions/simulated-costs.md) | Counts that repeat on any host |
 | [lean-request-path](measurements/lean-request-path.md) | The profile of a lane, each change's gain, and one that was reverted |
 | [change-feed-cost](measurements/change-feed-cost.md) | CPU, disk and reader latency with the change feed on and off |
+| [capacity-of-the-first-changes](measurements/capacity-of-the-first-changes.md) | The joint gain of request templates and the write path over 0.3.0 |
 
 ## Verification
 

@@ -14,3 +14,10 @@ would then have several lanes.
 
 **Ports.** A slice of the range per fork number would not separate two builds on one host. A fork reserves a block by
 listening on its last port instead.
+
+**Fixed cores.** Tests that passed alone failed beside other work, because ten forks shared all cores while nodes have fixed timeouts. Each fork and its nodes now have 4 cores of their own. The test JVM
+sees 32 processors on every host, which gives its clusters several lanes without a new option of the launcher. My first version read a Maven property in a JUnit launcher listener. Maven's own JVM opens a launcher session to
+discover tests, so it pinned itself, and all forks inherited its four cores; only the forks get the property now.
+
+Beside several builds and simulators, at load averages up to 125, five runs of `.ci/run` took 840 to 1,329 s. The first two had a higher priority than that work. One test failed because of the load,
+[by a race of its own](../bugs/verification/paused-process-still-answers.md); every other failure was a defect of the commit. Beside a loop of lint builds, a passing run took 780 s.
