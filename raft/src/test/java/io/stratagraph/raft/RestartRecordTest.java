@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A process that restarts without a reboot continues its incarnation, if and only if its disk is current. */
 class RestartRecordTest {
@@ -89,6 +90,23 @@ class RestartRecordTest {
 
         leader.node.crash();
         restartWithDisk(follower, oldDisk);
+        simulation.getNetwork().heal();
+
+        requireNoLeader();
+    }
+
+    /** A known limit: the restart record returns together with the disk, so the two replicas without the entry elect a leader. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void memorySnapshotWithoutTheLastAcknowledgedEntryElectsNobody() {
+        simulation.getNetwork().isolate(third.node);
+        Runnable restoreMachine = follower.node.captureMachine();
+        cluster.replicateCommands(0, 1, 10);
+
+        leader.node.crash();
+        follower.node.kill();
+        restoreMachine.run();
+        follower.start();
         simulation.getNetwork().heal();
 
         requireNoLeader();

@@ -198,6 +198,18 @@ public final class SimulatedNode {
         volume = image.volume.copyDurableState();
     }
 
+    /** Returns an action that gives this stopped node its present disk and boot stores again, as a snapshot of a machine's memory does. */
+    public Runnable captureMachine() {
+        DiskImage disk = captureDisk();
+        Map<String, Map<Integer, byte[]>> oldBootValues = new HashMap<>();
+        bootValues.forEach((storeName, values) -> oldBootValues.put(storeName, new HashMap<>(values)));
+        return () -> {
+            restoreDisk(disk);
+            bootValues.clear();
+            bootValues.putAll(oldBootValues);
+        };
+    }
+
     /** Replaces the disk of this stopped node with an empty one. */
     public void wipeDisk() {
         checkStopped();

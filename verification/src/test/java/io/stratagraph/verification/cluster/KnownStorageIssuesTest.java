@@ -7,7 +7,6 @@ import io.stratagraph.client.AdminClient;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.TimeUnit;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
@@ -62,23 +61,6 @@ class KnownStorageIssuesTest {
             MajorityLossTest.waitForStatus(test, "run `node decommission storage1`");
 
             assertThat(test.runCommand("query", "g.V().count()").errorOutput()).startsWith("RETRYABLE");
-        }
-    }
-
-    @Test
-    @EnabledOnOs(OS.LINUX)
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void losesNoWriteOfADataPartitionWhenOneMachineReturnsFromAMemorySnapshot() throws Exception {
-        try (TestCluster test = startCluster(5)) {
-            restartWithoutLastWrites(test, "storage3", "storage4", "storage5");
-
-            long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(2);
-            String count = "";
-            while (count.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
-                Thread.sleep(200);
-                count = test.runCommand("query", "g.V().count()").output().strip();
-            }
-            assertThat(count).isIn("", "200");
         }
     }
 
