@@ -10,8 +10,13 @@
 - **Rejected.** A flag for every miss would refuse the second row of a correct upsert that reads an optional property. So a `select()` of a value to store, or after the last merge, sets none.
 - **Wrong guess.** Only steps look up keys. The prefetch probes every literal map for `T.id`, which refused 38 correct requests of the test. Only string keys count.
 - **Cost.** An optional key of an empty map that is selected before a merge refuses the request, even if the match does not use it.
-- **What remains.** A map that is unfolded, and a key that a label in scope replaces at the start of a child traversal, are accepted. A correct program with an empty map sends the same request.
+- **What remains.** A key that a label in scope replaces at the start of a child traversal is accepted. A correct program with an empty map sends the same request.
 - **Tests.** Nineteen rows of `JavaScriptEmptyMapTest.refusesAnEmptyMapThatIsMatchedComparedOrStored` failed before, nine of them after the first fix. `acceptsAnEmptyMapElsewhere` guards the exemptions.
 
 A second test found that `select(values)` and `select(keys)` read a lost map without a miss, where 0.3.0 had refused the request. Recording a miss in the map's own `keySet()` and `values()`
-would also have covered `by(values)`, but it failed 39 of the 146 test cases, because the server's own code enumerates these maps. The two steps now record it. `by(values)` stays open, like `unfold()`.
+would also have covered `by(values)`, but it failed 39 of the 146 test cases, because the server's own code enumerates these maps.
+
+`EntryReads` now lists the steps and modulators that read a whole map, and each records a miss. Besides `unfold()` and `by(values)`, I found `addAll` in `fold()` and `sack()`, and `limit(local)` or
+`order(local)` before `merge()`: ten new rows failed before. A list of the steps that only pass a map on would cover unknown readers too, but the fallback inserts many steps of its own, and each omission
+would refuse a correct request. The usual way to store a row's optional properties unfolds them in a `sideEffect()`, so that is exempt unless it holds a merge or fills a side effect.
+The cost is that a correct request which unfolds a really empty map before a computed merge is refused, over GraphSON and from 3.7 only.

@@ -50,6 +50,11 @@ public final class Steps {
         replaceStep(step, new FunctionStep(step, function));
     }
 
+    /** Returns the step that a function has replaced, or else {@code step} itself. */
+    static Step<?, ?> getOriginalStep(Step<?, ?> step) {
+        return step instanceof FunctionStep replacement ? replacement.original : step;
+    }
+
     /** Passes each input of {@code step} through {@code adapter}; {@code explain()} shows {@code description}. */
     static void adaptInput(Step<?, ?> step, String description, UnaryOperator<Traverser.Admin<Object>> adapter) {
         step.getTraversal().addStep(findIndex(step), new InputStep(step.getTraversal(), description, adapter));
@@ -116,11 +121,13 @@ public final class Steps {
     }
 
     private static final class FunctionStep extends FlatMapStep<Object, Object> {
+        private final Step<?, ?> original;
         private final String description;
         private final Function<Traverser.Admin<Object>, Collection<?>> function;
 
         FunctionStep(Step<?, ?> original, Function<Traverser.Admin<Object>, Collection<?>> function) {
             super(original.getTraversal());
+            this.original = original;
             this.description = original.toString();
             this.function = function;
         }

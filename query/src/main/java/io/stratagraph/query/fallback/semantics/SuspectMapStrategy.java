@@ -15,10 +15,10 @@ import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.TraversalStrategy;
-import org.apache.tinkerpop.gremlin.process.traversal.lambda.ColumnTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.lambda.ConstantTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.step.Mutating;
 import org.apache.tinkerpop.gremlin.process.traversal.step.Scoping;
+import org.apache.tinkerpop.gremlin.process.traversal.step.SideEffectCapable;
 import org.apache.tinkerpop.gremlin.process.traversal.step.TraversalParent;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.AllStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.AnyStep;
@@ -30,7 +30,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.map.MergeElementStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.NoOpBarrierStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.SelectOneStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.SelectStep;
-import org.apache.tinkerpop.gremlin.process.traversal.step.map.TraversalMapStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.TraversalSideEffectStep;
 import org.apache.tinkerpop.gremlin.process.traversal.strategy.AbstractTraversalStrategy;
 
 /** Makes the steps that match or compare a computed value refuse a {@link SuspectMap}. Only a traversal that has one needs it. */
@@ -41,11 +41,13 @@ public final class SuspectMapStrategy extends AbstractTraversalStrategy<Traversa
     public void apply(Traversal.Admin<?, ?> root) {
         if (root.isRoot()) {
             Set<Step<?, ?>> harmlessSteps = findHarmlessSteps(root);
+            Set<Step<?, ?>> discardedSteps = findDiscardedSteps(root);
             Steps.forEachStep(root, step -> {
                 if (step instanceof SelectOneStep || step instanceof SelectStep) {
                     ignoreHarmlessMisses(step, ((Scoping) step).getScopeKeys(), !harmlessSteps.contains(step));
-                } else if (selectsColumn(step) && !harmlessSteps.contains(step)) {
-                    recordColumnMisses(step);
+                }
+                if (!harmlessSteps.contains(step) && !discardedSteps.contains(step)) {
+                    EntryReads.recordMisses(step);
                 }
             });
             Steps.forEachStep(root, SuspectMapStrategy::guardStep);
@@ -70,19 +72,20 @@ public final class SuspectMapStrategy extends AbstractTraversalStrategy<Traversa
         });
     }
 
-    /** {@code select(keys)} and {@code select(values)} miss every key that their input has lost. */
-    private static void recordColumnMisses(Step<?, ?> select) {
-        Steps.adaptInput(select, "recordMissedKeys", input -> {
-            if (input.get() instanceof SuspectMap map) {
-                map.recordMissedKey();
+    /** Returns the steps of each {@code sideEffect()} that passes no value to a match, neither directly nor by a side effect. */
+    private static Set<Step<?, ?>> findDiscardedSteps(Traversal.Admin<?, ?> root) {
+        Set<Step<?, ?>> discardedSteps = Collections.newSetFromMap(new IdentityHashMap<>());
+        Steps.forEachStep(root, step -> {
+            if (step instanceof TraversalSideEffectStep<?> parent) {
+                List<Step<?, ?>> steps = new ArrayList<>();
+                Steps.forEachStep(parent.getLocalChildren().getFirst(), steps::add);
+                if (steps.stream()
+                        .noneMatch(child -> child instanceof MergeElementStep || child instanceof SideEffectCapable)) {
+                    discardedSteps.addAll(steps);
+                }
             }
-            return input;
         });
-    }
-
-    private static boolean selectsColumn(Step<?, ?> step) {
-        return step instanceof TraversalMapStep<?, ?> map
-                && map.getLocalChildren().getFirst() instanceof ColumnTraversal;
+        return discardedSteps;
     }
 
     /** In {@code select('map').select('key')}, the first step has no purpose unless the second selects a key. */
