@@ -35,6 +35,5 @@ TinkerPop's source at the same tags, each over GraphBinary and GraphSON, and Pyt
 
 ## Seen and left
 
-- An endpoint map of `mergeE()` with the key `~id` or `~label` is resolved by the fallback, and is an error on the executor.
 - In JavaScript, `rollback()` right after a failed `commit()` rejects with "Connection has been closed", as in 0.3.0. The commit has already ended the transaction.
 - The Java driver could not decode a `subgraph()` over GraphSON. The cause was not examined, nor whether 0.3.0 differs.

@@ -43,10 +43,10 @@ final class MergeSearch {
 
     /** Returns the first vertex that matches {@code endpoint} if that is a map, or null without a match. Returns any other value as it is. */
     static CompletableFuture<@Nullable Object> resolveEndpoint(GraphReader reader, @Nullable Object endpoint) {
-        if (!(endpoint instanceof Map<?, ?> search)) {
+        if (!(endpoint instanceof Map<?, ?> map)) {
             return CompletableFuture.completedFuture(endpoint);
         }
-        MergeEndpoints.checkSearch(search);
+        Map<?, ?> search = MergeEndpoints.createSearch(map);
         return findVertices(reader, MergeEndpoints.findId(search), createFilter(search))
                 .thenCompose(page -> page.collectItems(1))
                 .thenApply(matches -> matches.isEmpty() ? null : matches.getFirst());

@@ -170,6 +170,8 @@ class QuerySemanticsTest {
             null                           | could not be resolved from mergeE
             [(T.id):null]                  | endpoint of mergeE()
             [(T.label):1]                  | endpoint of mergeE()
+            [(T.id):'a1','~id':'a2']       | endpoint of mergeE()
+            ['~key':'a1']                  | endpoint of mergeE()
             [(1):'a1']                     | endpoint of mergeE()
             """)
     void refusesAnEndpointOfMergeEThatNamesNoVertex(String endpoint, String expectedMessage) {
@@ -183,6 +185,19 @@ class QuerySemanticsTest {
                     .hasMessageContainingAll("INVALID_REQUEST", expectedMessage);
         }
         assertThat(runScript(client, "g.V('a1').inE().count()")).isEqualTo("[0]");
+    }
+
+    @Test
+    void resolvesAnEndpointOfMergeEByTheHiddenKeysOfItsIdAndLabel() {
+        for (String source : SOURCES) {
+            runScript(client, CREATE_GRAPH);
+            String steps = ".inject([end:['~id':'a4']],[end:['~label':'account',risk:30]])"
+                    + ".mergeE([(T.label):'e',(from):Merge.outV,(to):'a1']).option(Merge.outV,select('end'))";
+
+            assertThat(runScript(client, source + steps + ".outV().id()"))
+                    .as(source)
+                    .isEqualTo("[a4, a2]");
+        }
     }
 
     /** The Java driver would join the two keys again, because it decodes them as TinkerPop's paths. */
@@ -358,6 +373,8 @@ class QuerySemanticsTest {
         }
         for (String script : List.of(
                 "g.V().properties().id().is(hashed)",
+                "g.V().properties().not(hasId('%d')).drop()".formatted(hashedId),
+                "g.V().properties().where(id().asString().is(without('%d'))).drop()".formatted(hashedId),
                 "g.V().properties().where(id().is(neq(hashed))).drop()",
                 "g.V().properties().not(id().is(within([hashed]))).drop()",
                 "g.withSideEffect('keep', [hashed]).V().properties().where(id().where(without('keep'))).drop()",

@@ -46,8 +46,7 @@ final class EndpointRewriter {
             }
             Iterator<Vertex> matches = Collections.emptyIterator();
             if (endpoint instanceof Map<?, ?> search) {
-                MergeEndpoints.checkSearch(search);
-                matches = searchVertices(search);
+                matches = searchVertices(MergeEndpoints.createSearch(search));
             } else if (ElementId.tryConvert(endpoint) != null) {
                 matches = getGraph().vertices(endpoint);
             }

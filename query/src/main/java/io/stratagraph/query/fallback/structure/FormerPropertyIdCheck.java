@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.commons.configuration2.Configuration;
+import org.apache.commons.lang3.math.NumberUtils;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.NotP;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
@@ -48,6 +49,8 @@ public final class FormerPropertyIdCheck {
     private void addNumbers(@Nullable Object argument) {
         switch (argument) {
             case Number number -> numbers.add(number.longValue());
+            // hasId() compares a string with the text of an id.
+            case String text when NumberUtils.isDigits(text) -> numbers.add(NumberUtils.toLong(text, -1));
             case Bytecode traversal ->
                 traversal.getInstructions().forEach(step -> addNumbers(Arrays.asList(step.getArguments())));
             case ConnectiveP<?> connective -> addNumbers(connective.getPredicates());

@@ -1,8 +1,10 @@
 package io.stratagraph.query.plan.value;
 
 import io.stratagraph.model.ElementId;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import org.apache.tinkerpop.gremlin.structure.Element;
+import org.apache.tinkerpop.gremlin.structure.Graph;
 import org.apache.tinkerpop.gremlin.structure.T;
 import org.jspecify.annotations.Nullable;
 
@@ -10,17 +12,28 @@ import org.jspecify.annotations.Nullable;
 public final class MergeEndpoints {
     private MergeEndpoints() {}
 
-    /** Refuses an entry that a search would ignore, because the edge would then join an arbitrary vertex. */
-    public static void checkSearch(Map<?, ?> search) {
-        search.forEach((key, value) -> {
-            if (!(key instanceof String
-                    || (key == T.id && findId(search) != null)
-                    || (key == T.label && value instanceof String))) {
+    /**
+     * Returns {@code endpoint} with the keys {@code ~id} and {@code ~label} as their tokens. Refuses an entry that a search would ignore,
+     * because the edge would then join an arbitrary vertex.
+     */
+    public static Map<?, ?> createSearch(Map<?, ?> endpoint) {
+        Map<@Nullable Object, @Nullable Object> search = LinkedHashMap.newLinkedHashMap(endpoint.size());
+        endpoint.forEach((name, value) -> {
+            Object key = T.id.getAccessor().equals(name)
+                    ? T.id
+                    : T.label.getAccessor().equals(name) ? T.label : name;
+            boolean isRepeated = search.containsKey(key);
+            search.put(key, value);
+            if (isRepeated
+                    || !((key instanceof String text && !Graph.Hidden.isHidden(text))
+                            || (key == T.id && findId(search) != null)
+                            || (key == T.label && value instanceof String))) {
                 throw new EvaluationException(
                         "A map that is an endpoint of mergeE() takes only property keys, one id as T.id and a string as T.label: key="
-                                + key);
+                                + name);
             }
         });
+        return search;
     }
 
     public static @Nullable ElementId findId(Map<?, ?> search) {
