@@ -24,9 +24,8 @@ What the first changes after 0.3.0 left open, and the traps that they uncovered.
 
 ## Search refresh and the feed
 
-- If an addition and a removal of a match both tie with a refreshing write, the feed can show the write between them. Fix that before the refresh is on by default. Its threshold of 16 partitions is an estimate, and under overload a write costs two refreshes and then all partitions.
+- The refresh's threshold of 16 partitions is an estimate.
 - A reader of `/changes` that never reads holds a response of up to 6 MB after its reservation ends. The feed has no metric for its size, and its steady state with trims is not measured.
-- `FeedScenario` accepts any refusal of the reader after a repair.
 
 ## Failures
 

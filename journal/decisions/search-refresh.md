@@ -33,10 +33,25 @@ transaction id wins, which may put T before U. So T also validates and locks the
 The simulator orders a tie by the time of confirmation. Without those locks it reports a violation (`refresh-writes-blindly`).
 
 The change feed emits a tie in id order, so it could emit T before U, as if T had missed a match. Its checker found that in 1 of 1,500 seeds. With a feed, T
-now also searches one timestamp lower. That leaves W and U both tied with T, with T's id between theirs: a replica that applies U first keeps no trace of W.
-Closing that needs a feed order that puts witnessed commits last, in the order of their confirmations.
+also searches one timestamp lower. That left W and U both tied with T, with T's id between theirs: a replica that applies U first keeps no trace of W.
 
-Committing at a newly issued timestamp would avoid ties with other writes, but costs a round trip, and the requests of one lane share timestamps.
+Votes are now odd, and with a feed T commits at the even timestamp after its highest vote. It then ties only with other refreshing writes. Those lock the keys that they
+write, so each key has at most two values at that timestamp, and the two searches see both. A search on several keys could still match a mix of the two states,
+so a candidate whose tested values differ between them ends the attempt. Odd votes halve the commits that fit between two issued timestamps, to 2,047 in a row on one partition.
+
+| Rejected | Why |
+| --- | --- |
+| Commit at a newly issued timestamp | A round trip, and the requests of one lane share timestamps. Two writes that add a match for each other would always wait for each other |
+| Order witnessed commits last by their id | Ids are hashes that cover all 64 bits, and ties among witnessed commits would remain |
+| Lock every property of a written vertex | A busy vertex would send each such write to all partitions |
+
+`FeedScenario` had accepted any refusal of the reader after a repair. It now accepts only that of a cursor from an earlier epoch than the repair's.
+
+## Overload
+
+While the index tier needed more than 400 ms, each write made two refreshes and then prepared in all partitions, which is more work than without the refresh.
+A lane now stops after eight unfinished refreshes in a row, and tries one every 500 ms, with the longer timeout. Stopping after one write's two failures was rejected:
+two writes that wait for each other would then send a whole lane to 96 partitions.
 
 ## Two refreshes that wait for each other
 

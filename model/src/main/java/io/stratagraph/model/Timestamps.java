@@ -31,4 +31,14 @@ public final class Timestamps {
     public static boolean canIncrement(long timestamp) {
         return ((timestamp + 1) & (ISSUE_STEP - 1)) != 0;
     }
+
+    /** Returns the lowest odd timestamp above {@code timestamp}. Votes are odd, which leaves the even ones to commits that must not tie with them. */
+    public static long getNextVote(long timestamp) {
+        return (timestamp + 1) | 1;
+    }
+
+    /** Returns whether {@link #getNextVote} and the even timestamp after it are below every timestamp that is issued later. */
+    public static boolean hasNextVote(long timestamp) {
+        return canIncrement(timestamp) && canIncrement(getNextVote(timestamp));
+    }
 }

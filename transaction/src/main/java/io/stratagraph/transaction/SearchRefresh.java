@@ -1,6 +1,7 @@
 package io.stratagraph.transaction;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.PropertyFilter;
@@ -141,9 +142,11 @@ final class SearchRefresh {
         return added;
     }
 
-    /** Returns whether a search at {@code commitSnapshot} has a result whose tested values are not those at {@code startSnapshot}. */
-    CompletableFuture<Boolean> findPhantom(Snapshot startSnapshot, Snapshot commitSnapshot) {
-        Run run = new Run(startSnapshot, commitSnapshot);
+    /** Returns whether a search at {@code commitSnapshot} has a result whose tested values are not those at {@code startSnapshot}.
+     * Fails if a candidate of a search on several keys has other values at {@code adjacentSnapshot}, since a mix of both may match. */
+    CompletableFuture<Boolean> findPhantom(
+            Snapshot startSnapshot, Snapshot commitSnapshot, @Nullable Snapshot adjacentSnapshot) {
+        Run run = new Run(startSnapshot, commitSnapshot, adjacentSnapshot);
         return Futures.collectAll(searches.stream().map(run::findPhantom).toList())
                 .thenApply(results -> results.contains(true));
     }
@@ -151,16 +154,23 @@ final class SearchRefresh {
     private final class Run {
         private final Snapshot startSnapshot;
         private final Snapshot commitSnapshot;
+        private final @Nullable Snapshot adjacentSnapshot;
         private int candidateCount;
 
-        Run(Snapshot startSnapshot, Snapshot commitSnapshot) {
+        Run(Snapshot startSnapshot, Snapshot commitSnapshot, @Nullable Snapshot adjacentSnapshot) {
+            this.adjacentSnapshot = adjacentSnapshot;
             this.startSnapshot = startSnapshot;
             this.commitSnapshot = commitSnapshot;
         }
 
         CompletableFuture<Boolean> findPhantom(Search search) {
             SearchCursor cursor = indexClient.openCursor(
-                    search.plan, commitSnapshot.getTimestamp(), search.testedKeys, this::readCandidates);
+                    search.plan,
+                    commitSnapshot.getTimestamp(),
+                    search.testedKeys,
+                    (ids, query, readsAll) -> readCandidates(ids, query, readsAll)
+                            .thenCompose(candidates -> requireEqualValues(search, ids.subList(0, candidates.size()))
+                                    .thenApply(_ -> candidates)));
             return comparePages(
                     search,
                     cursor,
@@ -189,6 +199,25 @@ final class SearchRefresh {
                         }
                         candidateCount -= ids.size() - candidates.size();
                         return candidates;
+                    });
+        }
+
+        private CompletableFuture<Void> requireEqualValues(Search search, List<ElementId> ids) {
+            if (adjacentSnapshot == null || search.testedKeys.size() < 2) {
+                return CompletableFuture.completedFuture(null);
+            }
+            List<ElementId> readIds = ids.stream().filter(id -> !isWritten(id)).toList();
+            VertexQuery query = new VertexQuery(List.of(), List.of(), true, search.testedKeys);
+            return commitSnapshot
+                    .readVertices(readIds, query)
+                    .thenAcceptBoth(adjacentSnapshot.readVertices(readIds, query), (vertices, others) -> {
+                        for (int index = 0; index < vertices.size(); index++) {
+                            VertexRecord vertex = vertices.get(index);
+                            VertexRecord other = others.get(index);
+                            if (vertex != null && other != null && !search.hasSameTestedValues(vertex, other)) {
+                                throw StratagraphException.retryable("A candidate was written at the commit timestamp");
+                            }
+                        }
                     });
         }
 

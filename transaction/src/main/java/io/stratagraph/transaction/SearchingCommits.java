@@ -65,6 +65,7 @@ final class SearchingCommits {
     private final CommitCoordinator coordinator;
     private final IndexClient indexClient;
     private final SearchRefreshPolicy policy;
+    private final RefreshCircuitBreaker breaker = new RefreshCircuitBreaker();
     private final Map<Outcome, Counter> counters = new EnumMap<>(Outcome.class);
 
     SearchingCommits(
@@ -95,7 +96,7 @@ final class SearchingCommits {
                         && policy.allowsRefresh(coordinator.countPartitionsWithoutKeys(request))
                 ? SearchRefresh.tryPlan(indexClient, transaction, request.searches())
                 : null;
-        return refresh == null
+        return refresh == null || !breaker.tryAdmitRefresh(loop.getNanos())
                 ? coordinator.commit(request)
                 : new Commit(transaction.snapshot, request, refresh).start();
     }
@@ -140,7 +141,11 @@ final class SearchingCommits {
                 if (!hasTimestamp) {
                     return CompletableFuture.completedFuture(abort);
                 }
-                return isInconclusive && refreshCount < TIMEOUTS_NANOS.size() ? start() : coordinator.commit(request);
+                return isInconclusive
+                                && refreshCount < TIMEOUTS_NANOS.size()
+                                && breaker.tryAdmitRefresh(loop.getNanos())
+                        ? start()
+                        : coordinator.commit(request);
             });
         }
 
@@ -153,9 +158,16 @@ final class SearchingCommits {
                                     || new ReadCondition.VertexExistence(added.vertex()).equals(failed));
         }
 
+        /** With a change feed, the timestamp is even, so that only other refreshing writes can have it too. */
+        @Override
+        public long chooseCommitTimestamp(long highestVote) {
+            return snapshot.getSchema().feed() == null ? highestVote : highestVote + 1;
+        }
+
         @Override
         public CompletableFuture<@Nullable Aborted> findRejection(long commitTimestamp) {
-            long maxTimeoutNanos = TIMEOUTS_NANOS.get(refreshCount++);
+            long maxTimeoutNanos = breaker.isOpen() ? TIMEOUTS_NANOS.getLast() : TIMEOUTS_NANOS.get(refreshCount);
+            refreshCount++;
             long timeoutNanos = Math.clamp(
                     (request.deadlineNanos() - loop.getNanos()) / REMAINING_TIME_DIVISOR,
                     0,
@@ -179,20 +191,24 @@ final class SearchingCommits {
             return result.thenApply(this::recordOutcome);
         }
 
-        /** The change feed orders the commits of one timestamp by id, so it may put this one before another that has removed a match. */
+        /**
+         * The change feed orders the commits of one timestamp by id, so it may put this one anywhere among them. No two of them write the
+         * same key, so at that position each key has its value from before all of them or from after all of them.
+         */
         private CompletableFuture<Boolean> findPhantom(long commitTimestamp, RequestContext context) {
             Snapshot start = snapshot.openAt(snapshot.getTimestamp(), context);
-            CompletableFuture<Boolean> afterTies =
-                    refresh.findPhantom(start, snapshot.openAt(commitTimestamp, context));
-            return snapshot.getSchema().feed() == null
-                    ? afterTies
-                    : afterTies.thenCombine(
-                            refresh.findPhantom(start, snapshot.openAt(commitTimestamp - 1, context)),
-                            Boolean::logicalOr);
+            Snapshot afterTies = snapshot.openAt(commitTimestamp, context);
+            if (snapshot.getSchema().feed() == null) {
+                return refresh.findPhantom(start, afterTies, null);
+            }
+            Snapshot beforeTies = snapshot.openAt(commitTimestamp - 1, context);
+            CompletableFuture<Boolean> hasEarlierPhantom = refresh.findPhantom(start, beforeTies, afterTies);
+            return refresh.findPhantom(start, afterTies, beforeTies).thenCombine(hasEarlierPhantom, Boolean::logicalOr);
         }
 
         private @Nullable Aborted recordOutcome(Outcome newOutcome) {
             outcome = newOutcome;
+            breaker.recordRefresh(newOutcome != Outcome.UNFINISHED, loop.getNanos());
             Objects.requireNonNull(counters.get(newOutcome)).increment();
             return switch (newOutcome) {
                 case UNCHANGED -> null;

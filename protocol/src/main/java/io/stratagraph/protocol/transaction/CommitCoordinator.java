@@ -361,8 +361,8 @@ public final class CommitCoordinator {
 
         /** Only this attempt confirms the transaction, so until then it may abort it without asking the witness. */
         private void collectWitnessVote(Witness voter) {
-            OptionalLong commitTimestamp = tally.findTimestampOfOthers();
-            if (commitTimestamp.isEmpty()) {
+            OptionalLong highestVote = tally.findTimestampOfOthers();
+            if (highestVote.isEmpty()) {
                 onResponse(
                         voter.partition(),
                         Objects.requireNonNullElseGet(
@@ -373,9 +373,10 @@ public final class CommitCoordinator {
                                         null)));
                 return;
             }
-            voter.check().findRejection(commitTimestamp.getAsLong()).thenAccept(rejection -> {
+            long commitTimestamp = voter.check().chooseCommitTimestamp(highestVote.getAsLong());
+            voter.check().findRejection(commitTimestamp).thenAccept(rejection -> {
                 if (rejection == null) {
-                    confirmCommit(voter.partition(), commitTimestamp.getAsLong());
+                    confirmCommit(voter.partition(), commitTimestamp);
                 } else {
                     onResponse(voter.partition(), rejection);
                 }

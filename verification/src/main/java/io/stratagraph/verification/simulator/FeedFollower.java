@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -36,11 +36,11 @@ final class FeedFollower {
     private final Simulation simulation;
     private final RandomGenerator random;
     private final OperatorClient client;
-    private final BooleanSupplier mayBeRefused;
+    private final Predicate<FeedCursor> mayBeRefused;
     private final List<FeedSpan> spans = new ArrayList<>();
     private boolean isStopped;
 
-    FeedFollower(SimulatedCluster cluster, BooleanSupplier mayBeRefused) {
+    FeedFollower(SimulatedCluster cluster, Predicate<FeedCursor> mayBeRefused) {
         this.cluster = cluster;
         this.simulation = cluster.getSimulation();
         this.random = simulation.getRandom();
@@ -102,7 +102,7 @@ final class FeedFollower {
                             || refusal.getCode() != ErrorCode.INVALID_REQUEST) {
                         return CompletableFuture.failedFuture(error);
                     }
-                    if (!mayBeRefused.getAsBoolean()) {
+                    if (!mayBeRefused.test(cursor)) {
                         simulation.reportFailure("Feed: a valid cursor was refused: " + refusal.getDetail(), refusal);
                     }
                     return CompletableFuture.completedFuture(Optional.empty());

@@ -2,6 +2,7 @@ package io.stratagraph.verification.simulator;
 
 import io.stratagraph.model.schema.FeedConfig;
 import io.stratagraph.protocol.cluster.RecoveryMethods;
+import io.stratagraph.protocol.feed.FeedCursor;
 import io.stratagraph.simulation.Simulation;
 import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
 import io.stratagraph.verification.simulator.history.FeedSpan;
@@ -34,7 +35,7 @@ final class FeedScenario {
         this.simulation = cluster.getSimulation();
         this.random = simulation.getRandom();
         this.schemaOperator = schemaOperator;
-        this.follower = new FeedFollower(cluster, () -> mayRefuseReader);
+        this.follower = new FeedFollower(cluster, this::explainsRefusal);
         boolean expiresCursors = random.nextInt(4) == 0;
         this.config = random.nextInt(FEED_SEED_INTERVAL) > 0
                 ? null
@@ -46,7 +47,6 @@ final class FeedScenario {
                     && message.decodeBody(RecoveryMethods.ADVANCE).orElse(null) instanceof RecoveryMethods.Report report
                     && report.status() == RecoveryMethods.Status.REPAIRING) {
                 // A power cut also causes a repair if a partition has not yet logged that a unique index is ready.
-                mayRefuseReader = true;
                 repairedEpochs.add(report.epoch());
             }
             return false;
@@ -101,5 +101,10 @@ final class FeedScenario {
             }
         }
         return spans;
+    }
+
+    /** A repair invalidates the cursors of earlier epochs, and no other. */
+    private boolean explainsRefusal(FeedCursor cursor) {
+        return mayRefuseReader || repairedEpochs.stream().anyMatch(epoch -> cursor.epoch() < epoch);
     }
 }

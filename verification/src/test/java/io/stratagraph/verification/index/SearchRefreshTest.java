@@ -19,6 +19,8 @@ import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.admin.ApplyOptions;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
+import io.stratagraph.protocol.feed.FeedCursor;
+import io.stratagraph.protocol.feed.FeedMerger;
 import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.index.SearchRequest;
 import io.stratagraph.protocol.transaction.TransactionMethods;
@@ -36,14 +38,17 @@ import io.stratagraph.transaction.VertexSearch;
 import io.stratagraph.verification.index.IndexCluster.HeldMessages;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,6 +58,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SearchRefreshTest {
     private static final int PARTITION_COUNT = 24;
     private static final int VERTEX_COUNT = 100;
+    private static final long FEED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final String ACTIVE = "active";
     private static final String NOTE = "note";
 
@@ -211,25 +217,88 @@ class SearchRefreshTest {
     @ValueSource(booleans = {true, false})
     void reliesOnARemovalWithItsOwnTimestampOnlyWithoutAChangeFeed(boolean hasFeed) {
         startCluster();
-        SchemaSpec schema = new SchemaSpec(List.of(Front.createIndex(KEY, IndexType.LONG, false)), List.of());
-        other.applySchema(schema.withFeed(hasFeed ? new FeedConfig(3600) : null));
-        cluster.runForSeconds(2);
+        setFeed(hasFeed);
         GraphTransaction transaction = searchAndAdd(createQuery(500));
         other.set(7, 500L);
+        GraphTransaction removal = searchAndAdd(createQuery(600));
+        removal.setProperty(ElementId.of(7), KEY, Front.toProperties(7L));
+
+        assertThat(commitWithEqualVotes(transaction, removal)).containsExactly(!hasFeed, true);
+    }
+
+    /** One write adds a match and the next removes it. The feed must not be able to order the searching write between them. */
+    @Test
+    void followsAnAdditionAndARemovalWithEqualVotesInTheChangeFeed() {
+        startCluster();
+        setFeed(true);
+        GraphTransaction transaction = searchAndAdd(createQuery(500));
+        GraphTransaction addition = front.beginTransaction();
+        addition.setProperty(ElementId.of(7), KEY, Front.toProperties(500L));
         GraphTransaction removal = front.beginTransaction();
         removal.setProperty(ElementId.of(7), KEY, Front.toProperties(7L));
-        HeldMessages prepares = cluster.hold(TransactionMethods.PREPARE, SimulatedMessage::isRequest);
-        CompletableFuture<Void> commit = startCommit(transaction, prepares);
-        CompletableFuture<Void> removalCommit = startCommit(removal, prepares);
-        cluster.simulation.runFor(Duration.ofMillis(20));
+        Map<Long, Long> commitTimestamps = new HashMap<>();
+        cluster.simulation.getNetwork().addInterceptor(message -> {
+            if (message.isRequest() && message.decodeRequest().orElse(null) instanceof ConfirmRequest confirm) {
+                commitTimestamps.put(confirm.key().id(), confirm.commitTimestamp());
+            }
+            return false;
+        });
+        FeedMerger feed = new FeedMerger(other.view);
+        FeedCursor start =
+                other.run(() -> feed.findCurrentCursor(other.getLoop().getNanos() + FEED_TIMEOUT_NANOS));
 
-        // The search gives every partition the same highest timestamp, and so the same vote.
-        other.find(0L);
-        prepares.release();
+        List<Boolean> results = commitWithEqualVotes(transaction, addition, removal);
 
-        cluster.simulation.await(removalCommit);
-        boolean isCommitted = cluster.simulation.await(commit.handle((_, error) -> error == null));
-        assertThat(isCommitted).isEqualTo(!hasFeed);
+        cluster.runForSeconds(1);
+        List<Long> timestamps = other
+                .run(() -> feed.readPage(start, 1 << 20, other.getLoop().getNanos() + FEED_TIMEOUT_NANOS))
+                .transactions()
+                .stream()
+                .map(fed -> fed.version().commitTimestamp())
+                .toList();
+        assertThat(results).containsExactly(true, true, true);
+        assertThat(commitTimestamps.values()).containsExactly(timestamps.getLast());
+        assertThat(timestamps).hasSize(3).containsOnlyOnce(timestamps.getLast());
+    }
+
+    /** Vertex 7 matches between the two other writes, and neither before nor after both. */
+    @Test
+    void avoidsTheTimestampOfTwoWritesThatCompleteAndRemoveAMatch() {
+        startCluster();
+        setFeed(true);
+        GraphTransaction transaction = searchAndAdd(createActiveQuery(7));
+        GraphTransaction completion = searchAndAdd(Front.createQuery(PropertyFilter.of(NOTE, Operator.EQ, 1L)));
+        completion.setProperty(ElementId.of(7), ACTIVE, Front.toProperties(true));
+        GraphTransaction removal = front.beginTransaction();
+        front.run(() -> Front.search(removal, reader -> reader.planSearch(createQuery(601)), 1));
+        removal.setProperty(ElementId.of(7), KEY, Front.toProperties(8L));
+
+        commitWithEqualVotes(transaction, completion, removal);
+
+        assertThat(countRefreshes("unfinished")).isOne();
+    }
+
+    @Test
+    void stopsRefreshingWhileNoRefreshFinishes() {
+        startCluster();
+        HeldMessages refreshes = holdRefreshes();
+        for (long value = 500; value < 504; value++) {
+            cluster.simulation.await(startUpsert(front, value));
+        }
+        List<CompletableFuture<?>> upserts = LongStream.range(600, 620)
+                .<CompletableFuture<?>>mapToObj(value -> startUpsert(front, value))
+                .toList();
+        upserts.forEach(cluster.simulation::await);
+        assertThat(countRefreshes("unfinished")).isEqualTo(8);
+
+        refreshes.release();
+        cluster.runForSeconds(1);
+        voters.clear();
+        cluster.simulation.await(startUpsert(front, 700));
+        cluster.simulation.await(startUpsert(front, 701));
+
+        assertThat(countRefreshes("unchanged")).isEqualTo(2);
+        assertThat(voters).hasSizeLessThanOrEqualTo(6);
     }
 
     /** With the same commit timestamp, the transaction ids would decide which value stays. */
@@ -414,6 +483,29 @@ class SearchRefreshTest {
             }
             return false;
         });
+    }
+
+    private void setFeed(boolean hasFeed) {
+        SchemaSpec schema = new SchemaSpec(
+                List.of(Front.createIndex(KEY, IndexType.LONG, false), Front.createIndex(NOTE, IndexType.LONG, false)),
+                List.of());
+        other.applySchema(schema.withFeed(hasFeed ? new FeedConfig(3600) : null));
+        cluster.runForSeconds(2);
+    }
+
+    /** Returns whether each of {@code transactions} has committed. */
+    private List<Boolean> commitWithEqualVotes(GraphTransaction... transactions) {
+        HeldMessages prepares = cluster.hold(TransactionMethods.PREPARE, SimulatedMessage::isRequest);
+        List<CompletableFuture<Void>> commits = Stream.of(transactions)
+                .map(transaction -> startCommit(transaction, prepares))
+                .toList();
+        cluster.simulation.runFor(Duration.ofMillis(20));
+        // The search gives every partition the same highest timestamp, and so the same vote.
+        other.find(0L);
+        prepares.release();
+        return commits.stream()
+                .map(commit -> cluster.simulation.await(commit.handle((_, error) -> error == null)))
+                .toList();
     }
 
     private SimulatedNode getLeader(long vertexId) {

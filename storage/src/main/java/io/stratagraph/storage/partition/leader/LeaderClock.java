@@ -57,8 +57,8 @@ final class LeaderClock {
     /** Returns a timestamp above {@code attemptTimestamp} and all reads and commits so far, or {@link #UNAVAILABLE}. */
     long chooseMinCommitTimestamp(long attemptTimestamp) {
         observe(attemptTimestamp);
-        if (isPastInheritedLease && Timestamps.canIncrement(maxTimestamp)) {
-            return maxTimestamp + 1;
+        if (isPastInheritedLease && Timestamps.hasNextVote(maxTimestamp)) {
+            return Timestamps.getNextVote(maxTimestamp);
         }
         fetchTimestamp();
         return UNAVAILABLE;
