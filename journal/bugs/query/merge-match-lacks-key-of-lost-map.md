@@ -20,3 +20,6 @@ would also have covered `by(values)`, but it failed 39 of the 146 test cases, be
 `order(local)` before `merge()`: ten new rows failed before. A list of the steps that only pass a map on would cover unknown readers too, but the fallback inserts many steps of its own, and each omission
 would refuse a correct request. The usual way to store a row's optional properties unfolds them in a `sideEffect()`, so that is exempt unless it holds a merge or fills a side effect.
 The cost is that a correct request which unfolds a really empty map before a computed merge is refused, over GraphSON and from 3.7 only.
+
+A third test found a merge inside `addE().to()` or `property()`, whose match counted as a value to store. A child traversal with a merge or a side effect is no longer exempt.
+A default that was stored for a lost key, and is then read back into a match, stays accepted: that is the documented limit for stored values.

@@ -141,6 +141,8 @@ class JavaScriptEmptyMapTest {
                 "g.inject(rows).unfold().select('lost').skip(local, 1).merge([name: 'a']).mergeV()",
                 "g.inject(rows).unfold().select('lost').dedup(local).fold().as('l').mergeV(project('name').by(constant('a')))",
                 "g.inject(rows).unfold().select('lost').group().by(constant('name')).by(values).mergeV()",
+                "g.inject(rows).unfold().as('r').V(1).addE('e').to(mergeV(project('name', 'kind').by(select('r').select('whole').select('name')).by(select('r').select('lost').select('kind'))))",
+                "g.inject(rows).unfold().as('r').addV().property('count', mergeV(project('name', 'kind').by(select('r').select('whole').select('name')).by(select('r').select('lost').select('kind'))).count())",
                 "g.addV().property('tags', constant(lost))",
                 "g.inject(rows).unfold().select('lost').aggregate('m').constant(1).mergeE([(label): 'e', (from): Merge.outV, (to): 1]).option(Merge.outV, select('m').unfold())",
                 "g.inject(rows).unfold().select('lost').groupCount('m').mergeE([(label): 'e', (from): 1, (to): Merge.inV]).option(Merge.inV, select('m').select(keys).unfold())",

@@ -77,15 +77,23 @@ public final class SuspectMapStrategy extends AbstractTraversalStrategy<Traversa
         Set<Step<?, ?>> discardedSteps = Collections.newSetFromMap(new IdentityHashMap<>());
         Steps.forEachStep(root, step -> {
             if (step instanceof TraversalSideEffectStep<?> parent) {
-                List<Step<?, ?>> steps = new ArrayList<>();
-                Steps.forEachStep(parent.getLocalChildren().getFirst(), steps::add);
-                if (steps.stream()
-                        .noneMatch(child -> child instanceof MergeElementStep || child instanceof SideEffectCapable)) {
+                List<Step<?, ?>> steps = listSteps(parent.getLocalChildren().getFirst());
+                if (steps.stream().noneMatch(SuspectMapStrategy::mayPassValueToMatch)) {
                     discardedSteps.addAll(steps);
                 }
             }
         });
         return discardedSteps;
+    }
+
+    private static boolean mayPassValueToMatch(Step<?, ?> step) {
+        return step instanceof MergeElementStep || step instanceof SideEffectCapable;
+    }
+
+    private static List<Step<?, ?>> listSteps(Traversal.Admin<?, ?> traversal) {
+        List<Step<?, ?>> steps = new ArrayList<>();
+        Steps.forEachStep(traversal, steps::add);
+        return steps;
     }
 
     /** In {@code select('map').select('key')}, the first step has no purpose unless the second selects a key. */
@@ -99,14 +107,18 @@ public final class SuspectMapStrategy extends AbstractTraversalStrategy<Traversa
     /** Returns the steps whose results reach no match: those that compute a value to store, and those after the last merge. */
     private static Set<Step<?, ?>> findHarmlessSteps(Traversal.Admin<?, ?> root) {
         Set<Step<?, ?>> harmlessSteps = Collections.newSetFromMap(new IdentityHashMap<>());
-        List<Step<?, ?>> allSteps = new ArrayList<>();
-        Steps.forEachStep(root, allSteps::add);
+        List<Step<?, ?>> allSteps = listSteps(root);
         // A step is listed after its children, so a loop follows the merges in its body.
         int firstTrailingIndex = allSteps.size();
         boolean hasPendingMerge = false;
         for (int index = 0; index < allSteps.size(); index++) {
             Step<?, ?> step = allSteps.get(index);
-            listValueTraversals(step).forEach(child -> Steps.forEachStep(child, harmlessSteps::add));
+            for (Traversal.Admin<?, ?> child : listValueTraversals(step)) {
+                List<Step<?, ?>> childSteps = listSteps(child);
+                if (childSteps.stream().noneMatch(SuspectMapStrategy::mayPassValueToMatch)) {
+                    harmlessSteps.addAll(childSteps);
+                }
+            }
             hasPendingMerge |= step instanceof MergeElementStep;
             if (hasPendingMerge && step.getTraversal().isRoot()) {
                 firstTrailingIndex = index + 1;
