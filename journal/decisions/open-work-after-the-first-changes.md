@@ -29,7 +29,6 @@ What the first changes after 0.3.0 left open, and the traps that they uncovered.
 
 ## Failures
 
-- A recovery stalls for 30 s if partition A restarts after it has reported, while B keeps a pending transaction with A. `RecoveryCoordinator.advancePartition` polls only B. It should poll finished partitions too, and fail on `RESTARTED`.
 - A counter takes about three round trips per contending lane. Increments with an `idempotencyKey` still commit one at a time.
 - While any call of a lane waits for a leader, every old request leaves the load count, so only the memory limit bounds a second overload.
 - Followers no longer rescan a grown partition into their cache. The p99 after a failover that follows minutes of writes is not measured.

@@ -291,29 +291,38 @@ final class RecoveryCoordinator {
 
     /** Completes when every partition has {@code status} in {@code epoch} and no pending transaction. */
     private CompletableFuture<Map<Integer, Report>> advancePartitions(long epoch, Status status, long timestamp) {
-
         Step step = new Step(
                 epoch,
                 status,
                 timestamp,
                 CommitDigests.encodePartitionCount(mapSupplier.get().slots()));
-        long deadlineNanos = loop.getNanos() + STEP_TIMEOUT_NANOS;
-        return callAllPartitions(partition -> advancePartition(partition, step, deadlineNanos));
+        return pollPartitions(step, loop.getNanos() + STEP_TIMEOUT_NANOS);
     }
 
-    private CompletableFuture<Report> advancePartition(int partition, Step step, long deadlineNanos) {
-        return callPartition(partition, step, deadlineNanos).thenCompose(report -> {
-            boolean isInEpoch = report.epoch() == step.epoch() && report.status() != Status.RESTARTED;
-            if (isInEpoch && report.status() == step.status() && !report.hasPendingTransactions()) {
-                return CompletableFuture.completedFuture(report);
-            }
-            boolean canEnterEpoch = step.status() == Status.SUSPENDED && report.epoch() < step.epoch();
-            if (isClosed || !(isInEpoch || canEnterEpoch)) {
-                throw StratagraphException.retryable("Partition=%d has status=%s in epoch=%d, and cannot take %s"
-                        .formatted(partition, report.status(), report.epoch(), step));
-            }
-            return loop.delay(POLL_DELAY_NANOS).thenCompose(_ -> advancePartition(partition, step, deadlineNanos));
-        });
+    /**
+     * Also polls the partitions that have finished {@code step}. One that restarts answers no fence until a later
+     * epoch, so another partition's transaction with it would stay pending until {@code deadlineNanos}.
+     */
+    private CompletableFuture<Map<Integer, Report>> pollPartitions(Step step, long deadlineNanos) {
+        return callAllPartitions(partition -> callPartition(partition, step, deadlineNanos)
+                        .thenApply(report -> requireCanTakeStep(partition, report, step)))
+                .thenCompose(reports -> reports.values().stream().allMatch(report -> hasFinishedStep(report, step))
+                        ? CompletableFuture.completedFuture(reports)
+                        : loop.delay(POLL_DELAY_NANOS).thenCompose(_ -> pollPartitions(step, deadlineNanos)));
+    }
+
+    private static boolean hasFinishedStep(Report report, Step step) {
+        return report.epoch() == step.epoch() && report.status() == step.status() && !report.hasPendingTransactions();
+    }
+
+    private Report requireCanTakeStep(int partition, Report report, Step step) {
+        boolean isInEpoch = report.epoch() == step.epoch() && report.status() != Status.RESTARTED;
+        boolean canEnterEpoch = step.status() == Status.SUSPENDED && report.epoch() < step.epoch();
+        if (isClosed || !(isInEpoch || canEnterEpoch)) {
+            throw StratagraphException.retryable("Partition=%d has status=%s in epoch=%d, and cannot take %s"
+                    .formatted(partition, report.status(), report.epoch(), step));
+        }
+        return report;
     }
 
     private CompletableFuture<Map<Integer, Report>> callAllPartitions(IntFunction<CompletableFuture<Report>> call) {

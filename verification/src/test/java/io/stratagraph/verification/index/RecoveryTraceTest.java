@@ -167,6 +167,31 @@ class RecoveryTraceTest {
     }
 
     @Test
+    void secondPowerFailureOfASuspendedPartitionRestartsTheRecoveryAtOnce() {
+        ElementId source = addVertex(0, KEY, "a");
+        EdgeRecord edge = createEdge(source, addVertex(1, KEY, "b"));
+        Front stoppedFront = cluster.addFront(false);
+        cluster.hold(
+                TransactionMethods.PREPARE, message -> message.getTarget().equals(storage2));
+        IndexCluster.HeldMessages fences = cluster.hold(TransactionMethods.FENCE, _ -> true);
+        stoppedFront.startWrite(transaction -> transaction.addEdge(edge));
+        simulation.runFor(Duration.ofMillis(100));
+        stoppedFront.node.kill();
+        storage2.crash();
+        cluster.startStorageNode(storage2);
+        cluster.runForSeconds(4);
+        assertThat(fences.messages()).isNotEmpty();
+
+        storage2.crash();
+        fences.interception().cancel();
+        cluster.startStorageNode(storage2);
+        cluster.runForSeconds(5);
+
+        assertThat(front.view.getMap().recovery().isServing()).isTrue();
+        assertThat(readEdges(source, Direction.OUT)).isEmpty();
+    }
+
+    @Test
     void refusesRequestsUntilInterruptedRepairHasFinished() {
         String email = allocateEmail(1);
         IndexCluster.HeldMessages auditReads = cluster.hold(GraphAuditMethods.READ, _ -> true);
