@@ -49,6 +49,11 @@ public final class Latencies {
                 histogram.getTotalCount(), failureCount, getMillis(50), getMillis(99), getMillis(99.9), getMillis(100));
     }
 
+    /** Returns the number of requests that took at most {@code millis}. A failure counts with its timeout. */
+    public long countWithin(int millis) {
+        return histogram.getCountBetweenValues(0, millis * 1000L);
+    }
+
     private double getMillis(double percentile) {
         return histogram.getValueAtPercentile(percentile) / 1000.0;
     }

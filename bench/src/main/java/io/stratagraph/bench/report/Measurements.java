@@ -113,7 +113,7 @@ public final class Measurements {
         return Math.ceilDiv(byWindow.size(), CATEGORY_COUNT);
     }
 
-    Latencies getWindow(int second, Category category) {
+    public Latencies getWindow(int second, Category category) {
         return getWindow(second * CATEGORY_COUNT + category.ordinal());
     }
 

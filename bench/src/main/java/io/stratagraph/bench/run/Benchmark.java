@@ -16,6 +16,7 @@ import io.stratagraph.model.CommandException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Runs the fraud-check traffic against a loaded graph, any number of times, and checks every answer. */
@@ -73,18 +74,21 @@ public final class Benchmark implements AutoCloseable {
 
     /** Also calls {@code onMeasurementStart}, which must not block, when the warm-up ends. */
     public RunResult run(int rate, Runnable onMeasurementStart) throws InterruptedException {
+        TrafficControl control = new TrafficControl();
+        control.getMeasurementStart().thenRun(onMeasurementStart);
         return run(
                 RunPlan.fromSeconds(
                         rate, settings.warmUpSeconds(), settings.durationSeconds(), settings.finalCheckCount()),
-                onMeasurementStart);
+                control);
     }
 
     /** Runs {@code plan}, whatever the durations and the final check count of the settings. */
     public RunResult run(RunPlan plan) throws InterruptedException {
-        return run(plan, () -> {});
+        return run(plan, new TrafficControl());
     }
 
-    private RunResult run(RunPlan plan, Runnable onMeasurementStart) throws InterruptedException {
+    /** Also lets {@code control} lower the rate and end the run. */
+    public RunResult run(RunPlan plan, TrafficControl control) throws InterruptedException {
         Measurements measurements = new Measurements(settings.recordsWindows());
         WriteLog writes = history.replayWrites(new Schedule(
                 settings.seed(),
@@ -95,7 +99,11 @@ public final class Benchmark implements AutoCloseable {
                 settings.generatorCount(),
                 settings.hotKeyPercent(),
                 settings.writePercent()));
-        ResourceUsage usage = sendTraffic(plan, writes, measurements, onMeasurementStart);
+        ResourceUsage usage = sendTraffic(plan, writes, measurements, control);
+        long operationCount = control.getOperationCount(writes.getLastSchedule());
+        if (operationCount < plan.getOperationCount()) {
+            writes = history.replayWrites();
+        }
         AnswerChecker checker =
                 new AnswerChecker(generatedIndexes, history.collectOutcomes(writes), settings.expiredBeforeMillis());
         progress.accept("Checking %,d answers after the writes".formatted(plan.finalCheckCount()));
@@ -103,7 +111,7 @@ public final class Benchmark implements AutoCloseable {
                 .run(plan.finalCheckCount(), settings.generatorIndex(), measurements);
         return new RunResult(
                 plan.rate(),
-                plan.getDurationSeconds(),
+                (double) (operationCount - plan.warmUpOperationCount()) / plan.rate(),
                 dataset.getSpec().edgeCount() + checker.getWrittenEdgeCount(),
                 answeredCount,
                 answeredCount == plan.finalCheckCount(),
@@ -111,8 +119,7 @@ public final class Benchmark implements AutoCloseable {
                 usage);
     }
 
-    private ResourceUsage sendTraffic(
-            RunPlan plan, WriteLog writes, Measurements measurements, Runnable onMeasurementStart)
+    private ResourceUsage sendTraffic(RunPlan plan, WriteLog writes, Measurements measurements, TrafficControl control)
             throws InterruptedException {
         int rate = plan.rate();
         WriteOutcomes outcomes = history.collectOutcomes(writes);
@@ -124,7 +131,15 @@ public final class Benchmark implements AutoCloseable {
             List<SendLoop> loops = new ArrayList<>();
             for (SenderPool.Lane lane : pool.getLanes()) {
                 loops.add(new SendLoop(
-                        lane.loop(), lane.sender(), settings, plan, outcomes, checkers, loops.size(), threadCount));
+                        lane.loop(),
+                        lane.sender(),
+                        settings,
+                        plan,
+                        control,
+                        outcomes,
+                        checkers,
+                        loops.size(),
+                        threadCount));
             }
             progress.accept("Sending %,d operations/s: %d s of warm-up, then %d s"
                     .formatted(rate, plan.warmUpOperationCount() / rate, plan.measuredOperationCount() / rate));
@@ -136,11 +151,18 @@ public final class Benchmark implements AutoCloseable {
             long endMicros = schedule.getSendMicros(plan.getOperationCount());
             EpochClock.sleepUntil(startMicros);
             ResourceMonitor.Sample startSample = monitor.takeSample();
-            onMeasurementStart.run();
-            EpochClock.sleepUntil(endMicros - Math.min(LAST_SAMPLE_LEAD_MICROS, (endMicros - startMicros) / 10));
+            control.startMeasurement(startMicros);
+            long sampleMicros = endMicros - Math.min(LAST_SAMPLE_LEAD_MICROS, (endMicros - startMicros) / 10);
+            CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
+                    .completeOnTimeout(null, sampleMicros - EpochClock.getMicros(), TimeUnit.MICROSECONDS)
+                    .join();
             usage = ResourceUsage.between(monitor.getProcessNames(), startSample, monitor.takeSample());
             results.forEach(result -> measurements.add(result.join()));
             measurements.add(checkers.finishChecks());
+        }
+        long operationCount = control.getOperationCount(writes.getLastSchedule());
+        if (operationCount < plan.getOperationCount()) {
+            history.truncateRun(operationCount);
         }
         history.finishRun(outcomes, measurements);
         return usage;

@@ -118,6 +118,18 @@ final class RunHistory {
         return schedule;
     }
 
+    /** Removes the operations from {@code operationCount} on, which no generator has sent, from the last run. */
+    void truncateRun(long operationCount) {
+        Schedule schedule = schedules.removeLast().withOperationCount(operationCount);
+        records.write(Kind.SCHEDULE, schedules.size(), 0, SCHEDULE_CODEC.toBytes(schedule));
+        schedules.add(schedule);
+    }
+
+    /** Returns the writes of all runs that have started. */
+    WriteLog replayWrites() {
+        return new WriteLog(dataset, schedules);
+    }
+
     /** Publishes this generator's share of the last run, and adds the other generators' shares to {@code measurements}. */
     void finishRun(WriteOutcomes outcomes, Measurements measurements) throws InterruptedException {
         int runNumber = schedules.size() - 1;

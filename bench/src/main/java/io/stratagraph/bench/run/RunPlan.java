@@ -15,8 +15,4 @@ public record RunPlan(int rate, long warmUpOperationCount, long measuredOperatio
     public long getOperationCount() {
         return warmUpOperationCount + measuredOperationCount;
     }
-
-    double getDurationSeconds() {
-        return (double) measuredOperationCount / rate;
-    }
 }

@@ -34,6 +34,21 @@ public record RunSettings(
     /** Returns the settings of one generator that measures peak throughput: it resends nothing and skips the final checks. */
     public static RunSettings createWithoutRetries(
             Servers servers, int warmUpSeconds, int durationSeconds, StartKeys startKeys) {
+        return create(servers, warmUpSeconds, durationSeconds, startKeys, 0, false);
+    }
+
+    /** Returns the settings of one generator that records each second, for runs that have plans of their own. */
+    public static RunSettings createWithWindows(Servers servers, int maxRetryCount) {
+        return create(servers, 0, 0, StartKeys.ZIPF, maxRetryCount, true);
+    }
+
+    private static RunSettings create(
+            Servers servers,
+            int warmUpSeconds,
+            int durationSeconds,
+            StartKeys startKeys,
+            int maxRetryCount,
+            boolean recordsWindows) {
         return new RunSettings(
                 servers,
                 Driver.LEAN,
@@ -45,9 +60,9 @@ public record RunSettings(
                 0,
                 8,
                 Duration.ofSeconds(5),
+                maxRetryCount,
                 0,
-                0,
-                false,
+                recordsWindows,
                 startKeys,
                 0,
                 0,

@@ -57,6 +57,7 @@ final class SendLoop {
     private final Sender sender;
     private final RunSettings settings;
     private final RunPlan plan;
+    private final TrafficControl control;
     private final WriteOutcomes outcomes;
     private final CheckerPool checkers;
     private final WriteLog writes;
@@ -79,6 +80,7 @@ final class SendLoop {
             Sender sender,
             RunSettings settings,
             RunPlan plan,
+            TrafficControl control,
             WriteOutcomes outcomes,
             CheckerPool checkers,
             int loopIndex,
@@ -87,6 +89,7 @@ final class SendLoop {
         this.sender = sender;
         this.settings = settings;
         this.plan = plan;
+        this.control = control;
         this.outcomes = outcomes;
         this.checkers = checkers;
         this.writes = outcomes.getWrites();
@@ -115,18 +118,24 @@ final class SendLoop {
     private void sendBurst() {
         Schedule schedule = writes.getLastSchedule();
         long nowMicros = EpochClock.getMicros();
+        long operationCount = control.getOperationCount(schedule);
+        long dueCount = Math.min(operationCount, schedule.countDueOperations(nowMicros));
         int sentCount = 0;
-        for (; sentCount < MAX_REQUESTS_PER_BURST && isDue(schedule, nowMicros); sentCount++) {
-            nextEndpointIndex = (nextEndpointIndex + 1) & 0xFFFFFF;
-            startCall(new Call(
-                    sampler.getRequest(nextIndex),
-                    schedule.getSendMicros(nextIndex),
-                    sender.chooseEndpointIndex(nextEndpointIndex)));
-            nextIndex += indexStride;
+        for (; sentCount < MAX_REQUESTS_PER_BURST && nextIndex < dueCount; nextIndex += indexStride) {
+            if (!control.skipsOperation(schedule, nextIndex)) {
+                sentCount++;
+                nextEndpointIndex = (nextEndpointIndex + 1) & 0xFFFFFF;
+                startCall(new Call(
+                        sampler.getRequest(nextIndex),
+                        schedule.getSendMicros(nextIndex),
+                        sender.chooseEndpointIndex(nextEndpointIndex)));
+            } else if (schedule.isWrite(nextIndex)) {
+                outcomes.markRejected(schedule.getNextWrite(nextIndex));
+            }
         }
         sender.flush();
         expireCalls(nowMicros);
-        if (nextIndex >= schedule.operationCount() && calls.isEmpty()) {
+        if (nextIndex >= operationCount && calls.isEmpty()) {
             submitChecks();
             result.complete(measurements);
         } else if (!result.isDone()) {
@@ -141,10 +150,6 @@ final class SendLoop {
                             MAX_BURST_INTERVAL_MICROS);
             loop.schedule(() -> runGuarded(this::sendBurst), delayMicros, TimeUnit.MICROSECONDS);
         }
-    }
-
-    private boolean isDue(Schedule schedule, long nowMicros) {
-        return nextIndex < schedule.operationCount() && schedule.getSendMicros(nextIndex) <= nowMicros;
     }
 
     private void expireCalls(long nowMicros) {

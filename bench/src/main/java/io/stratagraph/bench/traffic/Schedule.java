@@ -37,6 +37,10 @@ public record Schedule(
                 seed, firstWrite, micros, rate, operationCount, generatorCount, hotKeyPercent, writePercent);
     }
 
+    public Schedule withOperationCount(long count) {
+        return new Schedule(seed, firstWrite, startMicros, rate, count, generatorCount, hotKeyPercent, writePercent);
+    }
+
     public static double getWriteShare(int writePercent) {
         return (double) getWritesPerCycle(writePercent) / getOperationsPerCycle(writePercent);
     }
@@ -84,8 +88,13 @@ public record Schedule(
 
     /** Returns the number of the first write whose intended send time is after {@code micros}. */
     public int getFirstWriteAfter(long micros) {
+        return getNextWrite(countDueOperations(micros));
+    }
+
+    /** Returns the number of operations whose intended send time is at or before {@code micros}. */
+    public long countDueOperations(long micros) {
         long elapsedMicros = Math.clamp(micros + 1 - startMicros, 0, getSendMicros(operationCount) - startMicros + 1);
-        return getNextWrite(Math.min(operationCount, Math.ceilDiv(elapsedMicros * rate, MICROS_PER_SECOND)));
+        return Math.min(operationCount, Math.ceilDiv(elapsedMicros * rate, MICROS_PER_SECOND));
     }
 
     /** Passes the writes that generator {@code generatorIndex} sends to {@code action}, in order. */

@@ -9,6 +9,7 @@ import io.stratagraph.verification.faults.history.HistoryFile;
 import io.stratagraph.verification.faults.history.Promise;
 import io.stratagraph.verification.faults.scenario.EventLog;
 import io.stratagraph.verification.faults.scenario.NamedScenario;
+import io.stratagraph.verification.faults.scenario.PeakFailures;
 import io.stratagraph.verification.faults.scenario.RandomFaults;
 import io.stratagraph.verification.faults.scenario.RandomFaults.Fault;
 import io.stratagraph.verification.faults.scenario.ReleaseUpgrade;
@@ -28,6 +29,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -81,6 +83,13 @@ public final class FaultRunCommand implements Callable<Integer> {
     @Option(names = "--bench-rate", paramLabel = "R", description = "Run `bench run` at this rate in the background.")
     private int benchmarkRate;
 
+    @Option(
+            names = "--capacity",
+            paramLabel = "R",
+            description =
+                    "The operations per second that `bench capacity` finds. The PEAK scenarios send a share of it.")
+    private int capacity;
+
     @Option(names = "--verify-at-end", description = "Run `index verify` only in the last round, for large graphs.")
     private boolean verifiesOnlyAtEnd;
 
@@ -109,6 +118,11 @@ public final class FaultRunCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
+        if (capacity != 0 && benchmarkRate != 0) {
+            throw new ParameterException(
+                    command.commandLine(),
+                    "--capacity and --bench-rate exclude each other: a graph takes one run at a time");
+        }
         EventLog log = new EventLog(command.commandLine().getOut());
         try (ClusterUnderTest cluster = ClusterUnderTest.start(clusterOptions)) {
             Path outputDirectory =
@@ -173,7 +187,8 @@ public final class FaultRunCommand implements Callable<Integer> {
             throws Exception {
         Scenario randomFaults = new RandomFaults(cluster, log, faultRandom, faults);
         List<Scenario> steps = new ArrayList<>();
-        namedScenarios.forEach(named -> steps.addAll(named.createSteps(cluster, log, faultRandom)));
+        PeakFailures peak = new PeakFailures(cluster, log, capacity);
+        namedScenarios.forEach(named -> steps.addAll(named.createSteps(cluster, log, faultRandom, peak)));
         long endNanos = System.nanoTime() + Duration.ofSeconds(durationSeconds).toNanos();
         boolean isLast = false;
         for (int index = 0; !isLast; index++) {

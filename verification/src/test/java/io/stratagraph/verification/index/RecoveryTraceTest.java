@@ -171,8 +171,7 @@ class RecoveryTraceTest {
         ElementId source = addVertex(0, KEY, "a");
         EdgeRecord edge = createEdge(source, addVertex(1, KEY, "b"));
         Front stoppedFront = cluster.addFront(false);
-        cluster.hold(
-                TransactionMethods.PREPARE, message -> message.getTarget().equals(storage2));
+        cluster.hold(TransactionMethods.PREPARE, message -> message.getTarget().equals(storage2));
         IndexCluster.HeldMessages fences = cluster.hold(TransactionMethods.FENCE, _ -> true);
         stoppedFront.startWrite(transaction -> transaction.addEdge(edge));
         simulation.runFor(Duration.ofMillis(100));

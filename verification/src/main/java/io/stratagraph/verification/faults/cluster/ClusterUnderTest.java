@@ -2,6 +2,7 @@ package io.stratagraph.verification.faults.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.stratagraph.bench.client.Servers;
 import io.stratagraph.cli.cluster.LocalCluster;
 import io.stratagraph.cli.options.CredentialOptions;
 import io.stratagraph.protocol.admin.Json;
@@ -14,7 +15,9 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,6 +38,7 @@ public final class ClusterUnderTest implements Deployment, AutoCloseable {
     private static final int SPARE_NODE_COUNT = 8;
     private static final int SMALL_NODE_MEBIBYTES = 1000;
     private static final String TLS_CA_OPTION = "--tls-ca=";
+    private static final String RESTART_RECORD_PREFIX = "/dev/shm/stratagraph-";
     private static final String BIND_OPTION = "--bind=" + ProxyNetwork.NODE_HOST;
 
     private final LocalCluster launcher;
@@ -244,6 +248,34 @@ public final class ClusterUnderTest implements Deployment, AutoCloseable {
         for (String name : names) {
             launcher.killNode(name);
         }
+    }
+
+    /** Kills the node and deletes its restart record, which a reboot erases. */
+    public void cutPower(String name) throws IOException, InterruptedException {
+        List<Path> records = new ArrayList<>();
+        try (DirectoryStream<Path> descriptors = Files.newDirectoryStream(
+                Path.of("/proc/%d/fd".formatted(launcher.getNode(name).pid())))) {
+            for (Path descriptor : descriptors) {
+                try {
+                    records.add(Files.readSymbolicLink(descriptor));
+                } catch (NoSuchFileException e) {
+                    // The node has closed this file since the listing.
+                }
+            }
+        }
+        records.removeIf(file -> !file.toString().startsWith(RESTART_RECORD_PREFIX));
+        killNodes(List.of(name));
+        for (Path record : records) {
+            Files.deleteIfExists(record);
+        }
+    }
+
+    public Servers toServers() {
+        return new Servers(
+                launcher.getEndpoints(),
+                credentials.getUser(),
+                credentials.getPassword(),
+                credentials.createSslContext());
     }
 
     public void launchNodes(List<String> names) throws IOException {

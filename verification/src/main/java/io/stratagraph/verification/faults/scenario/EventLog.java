@@ -6,7 +6,9 @@ import java.io.PrintWriter;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -14,10 +16,12 @@ import java.util.TreeMap;
 public final class EventLog {
     private static final int MAX_PRINTED_VIOLATIONS = 200;
     private static final int MAX_DESCRIPTION_LENGTH = 2000;
+    private static final int MAX_SUMMARY_LENGTH = 1400;
 
     private final PrintWriter output;
     private final Map<String, DoubleSummaryStatistics> figures = new TreeMap<>();
     private final Map<String, Long> counts = new TreeMap<>();
+    private final List<String> summaryLines = new ArrayList<>();
     private int violationCount;
 
     public EventLog(PrintWriter output) {
@@ -66,10 +70,18 @@ public final class EventLog {
         counts.merge(name, count, Long::sum);
     }
 
+    synchronized void addSummaryLine(String line) {
+        summaryLines.add(line);
+    }
+
     public synchronized void printReport() {
         counts.forEach((name, count) -> output.printf("%-60s %d%n", name, count));
         figures.forEach((name, values) -> output.printf(
                 "%-60s mean %.2f, max %.2f (n=%d)%n", name, values.getAverage(), values.getMax(), values.getCount()));
+        // The events have every figure, so the summary may cut its lines.
+        boolean fits = String.join("\n", summaryLines).length() <= MAX_SUMMARY_LENGTH;
+        summaryLines.forEach(line -> output.println(
+                fits ? line : line.substring(0, Math.min(line.length(), MAX_SUMMARY_LENGTH / summaryLines.size()))));
         output.println(violationCount == 0 ? "PASSED" : "FAILED with " + violationCount + " violations");
         output.flush();
     }

@@ -40,7 +40,7 @@ final class LatencyWindows {
             EventLog log) {
         double baselineMillis = computeP99(
                 probe.getSamples(requestClass, faultNanos - BASELINE.toNanos() / 2, faultNanos - WINDOW_NANOS));
-        normalMillis = Math.max(requestClass.limitMillis, Double.isFinite(baselineMillis) ? 2 * baselineMillis : 0);
+        normalMillis = computeNormalMillis(requestClass.limitMillis, baselineMillis);
         windowMillis = IntStream.range(0, (int) ((endNanos - faultNanos) / WINDOW_NANOS))
                 .mapToDouble(i ->
                         computeP99(probe
@@ -65,6 +65,14 @@ final class LatencyWindows {
 
     /** Returns infinity if the p99 was not back by the last window. */
     double findSecondsUntilNormal() {
+        return findSecondsUntilNormal(windowMillis, normalMillis);
+    }
+
+    static double computeNormalMillis(double limitMillis, double baselineMillis) {
+        return Math.max(limitMillis, Double.isFinite(baselineMillis) ? 2 * baselineMillis : 0);
+    }
+
+    static double findSecondsUntilNormal(double[] windowMillis, double normalMillis) {
         return IntStream.rangeClosed(0, windowMillis.length - NORMAL_WINDOW_COUNT)
                 .filter(first -> Arrays.stream(windowMillis, first, first + NORMAL_WINDOW_COUNT)
                         .allMatch(p99 -> p99 <= normalMillis))

@@ -29,15 +29,43 @@ public enum NamedScenario {
     DEAD_MAJORITY,
     CORRUPT_DISK,
     /** Mounts a tmpfs, and so needs root. */
-    FULL_DISK;
+    FULL_DISK,
+    PEAK_KILL_STORAGE,
+    PEAK_KILL_METADATA,
+    PEAK_KILL_INDEX,
+    PEAK_PAUSE_STORAGE,
+    PEAK_PAUSE_METADATA,
+    PEAK_PAUSE_INDEX,
+    PEAK_ZONE,
+    PEAK_ROLLING_FRONT,
+    PEAK_ROLLING_STORAGE,
+    PEAK_ROLLING_INDEX,
+    PEAK_FULL_RESTART,
+    PEAK_OVERLOAD,
+    PEAK_COUNTER,
+    PEAK_REBOOT;
 
-    public List<Scenario> createSteps(ClusterUnderTest cluster, EventLog log, Random random) {
+    public List<Scenario> createSteps(ClusterUnderTest cluster, EventLog log, Random random, PeakFailures peak) {
         IndexPauses pauses = new IndexPauses(cluster, log);
         OperatorActions operator = new OperatorActions(cluster, log);
         DiskFailures disks = new DiskFailures(cluster, log, random);
         PartialFailures partial = new PartialFailures(cluster, log);
         List<String> storage = cluster.getNames(NodeRole.STORAGE);
         return switch (this) {
+            case PEAK_KILL_STORAGE -> List.of((_, _) -> peak.killNode(Victim.STORAGE));
+            case PEAK_KILL_METADATA -> List.of((_, _) -> peak.killNode(Victim.METADATA_LEADER));
+            case PEAK_KILL_INDEX -> List.of((_, _) -> peak.killNode(Victim.INDEX));
+            case PEAK_PAUSE_STORAGE -> List.of((_, _) -> peak.pauseNode(Victim.STORAGE));
+            case PEAK_PAUSE_METADATA -> List.of((_, _) -> peak.pauseNode(Victim.METADATA_LEADER));
+            case PEAK_PAUSE_INDEX -> List.of((_, _) -> peak.pauseNode(Victim.INDEX));
+            case PEAK_ZONE -> List.of((_, _) -> peak.killZone());
+            case PEAK_ROLLING_FRONT -> List.of((_, _) -> peak.restartNodesInTurn(NodeRole.FRONT));
+            case PEAK_ROLLING_STORAGE -> List.of((_, _) -> peak.restartNodesInTurn(NodeRole.STORAGE));
+            case PEAK_ROLLING_INDEX -> List.of((_, _) -> peak.restartNodesInTurn(NodeRole.INDEX));
+            case PEAK_FULL_RESTART -> List.of((_, _) -> peak.restartAllNodes());
+            case PEAK_OVERLOAD -> List.of((_, _) -> peak.overloadCluster());
+            case PEAK_COUNTER -> List.of((_, _) -> peak.incrementCounter());
+            case PEAK_REBOOT -> List.of((_, _) -> peak.rebootDuringOutage());
             case BROKEN_LINKS ->
                 List.of(
                         (clients, _) -> partial.cutFrontServersFromMetadataLeader(clients),

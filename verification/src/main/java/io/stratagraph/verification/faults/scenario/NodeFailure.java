@@ -22,7 +22,21 @@ record NodeFailure(ClusterUnderTest cluster, EventLog log, Victim victim, Mode m
         METADATA_LEADER,
         STORAGE,
         INDEX,
-        FRONT
+        FRONT;
+
+        String pickNode(ClusterUnderTest cluster) throws IOException, InterruptedException {
+            String metadataLeader = cluster.findMetadataLeader();
+            return switch (this) {
+                case METADATA_LEADER -> metadataLeader;
+                case STORAGE ->
+                    cluster.getNames(NodeRole.STORAGE).stream()
+                            .filter(name -> !name.equals(metadataLeader))
+                            .toList()
+                            .getLast();
+                case INDEX -> cluster.getNames(NodeRole.INDEX).getFirst();
+                case FRONT -> cluster.getNames(NodeRole.FRONT).getLast();
+            };
+        }
     }
 
     enum Mode {
@@ -47,7 +61,7 @@ record NodeFailure(ClusterUnderTest cluster, EventLog log, Victim victim, Mode m
 
     @Override
     public void injectFaults(Clients clients, Duration duration) throws Exception {
-        String name = pickNode();
+        String name = victim.pickNode(cluster);
         String fault = mode + " " + victim;
         long faultNanos;
         long endNanos;
@@ -92,19 +106,5 @@ record NodeFailure(ClusterUnderTest cluster, EventLog log, Victim victim, Mode m
             case BLOCK_INBOUND -> cluster.blockTraffic(cluster.getAllNames(), List.of(name), true);
             case BLOCK_OUTBOUND -> cluster.blockTraffic(List.of(name), cluster.getAllNames(), true);
         }
-    }
-
-    private String pickNode() throws IOException, InterruptedException {
-        String metadataLeader = cluster.findMetadataLeader();
-        return switch (victim) {
-            case METADATA_LEADER -> metadataLeader;
-            case STORAGE ->
-                cluster.getNames(NodeRole.STORAGE).stream()
-                        .filter(name -> !name.equals(metadataLeader))
-                        .toList()
-                        .getLast();
-            case INDEX -> cluster.getNames(NodeRole.INDEX).getFirst();
-            case FRONT -> cluster.getNames(NodeRole.FRONT).getLast();
-        };
     }
 }
