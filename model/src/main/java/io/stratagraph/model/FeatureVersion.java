@@ -62,4 +62,9 @@ public enum FeatureVersion {
     public boolean hasSearchRefresh() {
         return includes(ONLINE_GROWTH);
     }
+
+    /** Returns whether a prepare may check the existence of vertices that its transaction has not read. */
+    public boolean hasAssumedVertices() {
+        return includes(ONLINE_GROWTH);
+    }
 }

@@ -73,7 +73,8 @@ final class CommitPlanner {
                         }
                     }
                     return readStoredVertices(wholeIds, true)
-                            .thenCombine(readStoredVertices(new ArrayList<>(labelIds), false), (whole, labels) -> null);
+                            .thenCombine(
+                                    readStoredVertices(assumeUnreadVertices(labelIds), false), (whole, labels) -> null);
                 })
                 .thenCompose(read -> {
                     reads.planUpsertClaims(mutations);
@@ -97,6 +98,43 @@ final class CommitPlanner {
             }
         }
         return false;
+    }
+
+    /** Assumes those of {@code ids} that are unread, unless one of them needs its label. Returns the others. */
+    private List<ElementId> assumeUnreadVertices(Set<ElementId> ids) {
+        List<ElementId> unreadIds = new ArrayList<>(ids.size());
+        List<ElementId> otherIds = new ArrayList<>(0);
+        boolean needsRead = false;
+        for (ElementId id : ids) {
+            if (cache.isKnownPresent(id)) {
+                otherIds.add(id);
+            } else {
+                unreadIds.add(id);
+                needsRead |= cache.isKnownAbsent(id) || needsLabel(writes.findVertexChange(id));
+            }
+        }
+        if (needsRead || !state.assumptions().tryAssumeVertices(unreadIds)) {
+            return new ArrayList<>(ids);
+        }
+        return otherIds;
+    }
+
+    /** Returns whether the mutations, the errors or the feed record of {@code change} depend on the label of its vertex. */
+    private boolean needsLabel(@Nullable VertexChange change) {
+        if (change == null) {
+            return false;
+        }
+        if (change.dropsStored || snapshot.getSchema().feed() != null) {
+            return true;
+        }
+        for (IndexDefinition index : snapshot.getSchema().indexes()) {
+            for (PropertyValue value : change.properties.getOrDefault(index.property(), List.of())) {
+                if (!index.fitsValue(value.value())) {
+                    return true;
+                }
+            }
+        }
+        return needsOldValues(change);
     }
 
     /** Requires the vertices to exist, in the snapshot and until the commit, unless the transaction drops them. */
@@ -228,12 +266,14 @@ final class CommitPlanner {
             writes.getSize().checkCreatedVertex(created);
             mutations.add(new Mutation.CreateVertex(created));
             change.properties.forEach((key, values) -> checkIndex(change.id, createdLabel, key, List.of(), values));
-        } else if (!change.dropsStored && stored != null) {
+        } else if (!change.dropsStored) {
             for (Map.Entry<String, List<PropertyValue>> property : change.properties.entrySet()) {
                 String key = property.getKey();
                 List<PropertyValue> values = property.getValue();
                 mutations.add(new Mutation.SetProperty(change.id, key, values));
-                boolean isUnique = checkIndex(change.id, stored.label(), key, stored.getValues(key), values);
+                // The writes of an assumed vertex pass the checks of every index.
+                boolean isUnique =
+                        stored != null && checkIndex(change.id, stored.label(), key, stored.getValues(key), values);
                 if (isUnique || values.isEmpty()) {
                     reads.addCondition(new ReadCondition.Property(change.id, key));
                 }

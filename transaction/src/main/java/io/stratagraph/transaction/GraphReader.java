@@ -20,6 +20,7 @@ import io.stratagraph.transaction.read.Page;
 import io.stratagraph.transaction.read.Scan;
 import io.stratagraph.transaction.read.Snapshot;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -73,6 +74,11 @@ public final class GraphReader {
         }
         registerVertices(ids, query);
 
+        if (query.labels().isEmpty()
+                && query.filters().isEmpty()
+                && state.assumptions().tryAssumeExpected(ids)) {
+            return CompletableFuture.completedFuture(Collections.nCopies(ids.size(), true));
+        }
         return state.readVertices(ids, query)
                 .thenApply(records -> records.stream().map(Objects::nonNull).toList());
     }

@@ -13,6 +13,7 @@ import io.stratagraph.transaction.read.ReadCounters;
 import io.stratagraph.transaction.read.Snapshot;
 import io.stratagraph.transaction.search.IndexClient;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -90,6 +91,19 @@ public final class GraphTransaction {
     /** Returns whether the client can see results before the commit, so that the properties of a returned vertex count as read. */
     public boolean validatesResults() {
         return mode == Mode.INTERACTIVE;
+    }
+
+    /**
+     * Lets tests of the existence of {@code ids} succeed without a read, and leaves them to the commit. If a vertex turns out to be absent, the
+     * transaction runs again. Returns false, and has no effect, if it cannot do that or {@code ids} are too many.
+     */
+    public boolean tryExpectVertices(Collection<ElementId> ids) {
+        return state != null && state.assumptions().tryExpectVertices(ids);
+    }
+
+    /** Returns the vertices that the transaction has taken to exist before it read them, if it ever did. */
+    public List<ElementId> getAssumedVertices() {
+        return state == null ? List.of() : state.assumptions().getIds();
     }
 
     /** Sets the isolation of the reads that follow. Ignored when read-only. */

@@ -77,6 +77,16 @@ final class SnapshotCache {
                 (id, record) -> putVertex(id, new Entry(record, needsProperties || record == null)));
     }
 
+    boolean isKnownPresent(ElementId id) {
+        Entry entry = vertices.get(id);
+        return entry != null && entry.record != null;
+    }
+
+    boolean isKnownAbsent(ElementId id) {
+        Entry entry = vertices.get(id);
+        return entry != null && entry.record == null;
+    }
+
     /** Returns the value, or an empty array, for each of {@code keys}. */
     CompletableFuture<List<byte[]>> readClaims(List<ClaimKey> keys) {
         List<byte[]> values = new ArrayList<>(keys.size());

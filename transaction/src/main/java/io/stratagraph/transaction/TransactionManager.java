@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A failure is a {@link StratagraphException} or whatever the body threw. A body runs again only when the previous
  * attempt certainly applied nothing, or when an idempotency key makes that irrelevant, so it must keep no state between
- * attempts. Overload is not retried: the refusal has to reach the client to reduce the load.
+ * attempts. The first attempt of a write may have {@link AssumedVertices}. Overload is not retried: the refusal has to reach the client to reduce the load.
  */
 public final class TransactionManager {
     private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -66,12 +66,14 @@ public final class TransactionManager {
     private final SearchingCommits searchingCommits;
     private final ContendedWrites contendedWrites;
     private final UniqueEdgeCheck uniqueEdgeCheck = new UniqueEdgeCheck();
+    private final AssumptionBudget assumptionBudget = new AssumptionBudget();
     private final IndexClient indexClient;
     private final boolean forwardsIntents;
     private final Counter keyReadCounter;
     private final Counter roundTripCounter;
     private final Counter commitCounter;
     private final Counter retryCounter;
+    private final Counter assumptionFailureCounter;
 
     public TransactionManager(NodeRuntime runtime, ClusterView view) {
         this(runtime, view, false, ReadPolicy.LEADER, SearchRefreshPolicy.OFF);
@@ -106,6 +108,10 @@ public final class TransactionManager {
                 .register(registry);
         this.retryCounter = Counter.builder("stratagraph.front.transaction.retries")
                 .description("Conflicts and failures that the server retried")
+                .register(registry);
+        this.assumptionFailureCounter = Counter.builder("stratagraph.front.assumption.failures")
+                .description(
+                        "Writes that ran again, because a vertex that they had not read was absent or they ended with an error")
                 .register(registry);
     }
 
@@ -228,12 +234,18 @@ public final class TransactionManager {
     public CompletableFuture<Void> commit(GraphTransaction transaction) {
         if (transaction.isReadOnly() || transaction.getWriteState().writes().isEmpty()) {
             recordReads(transaction);
-            return CompletableFuture.completedFuture(null);
+            return finishWithoutMutations(transaction);
         }
         return Futures.callSafely(transaction::planUpsertConditions)
                 .thenCompose(_ -> planCommit(transaction))
                 .whenComplete((mutations, error) -> recordReads(transaction))
                 .thenCompose(mutations -> sendCommit(transaction, mutations));
+    }
+
+    private static CompletableFuture<Void> finishWithoutMutations(GraphTransaction transaction) {
+        return transaction.getAssumedVertices().isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : transaction.getWriteState().assumptions().verifyByReading();
     }
 
     private CompletableFuture<List<Mutation>> planCommit(GraphTransaction transaction) {
@@ -264,14 +276,15 @@ public final class TransactionManager {
 
     private CompletableFuture<Void> sendCommit(GraphTransaction transaction, List<Mutation> mutations) {
         if (mutations.isEmpty()) {
-            return CompletableFuture.completedFuture(null);
+            return finishWithoutMutations(transaction);
         }
+        WriteState state = transaction.getWriteState();
 
         CommitRequest request = new CommitRequest(
                 transaction.getTimestamp(),
                 transaction.getSchema().version(),
                 mutations,
-                transaction.getWriteState().reads().collectConditions(),
+                state.assumptions().addConditions(state.reads().collectConditions()),
                 collectSearches(transaction),
                 transaction.getContext().getDeadlineNanos(),
                 forwardsIntents,
@@ -320,6 +333,20 @@ public final class TransactionManager {
                 : StratagraphException.constraintViolation(abort.message());
     }
 
+    /** A retryable error and an unknown outcome are true whatever the attempt has assumed. */
+    private static boolean mayFollowFromAssumption(GraphTransaction transaction, Throwable error) {
+        if (transaction.getAssumedVertices().isEmpty()) {
+            return false;
+        }
+        if (error instanceof AbortedException aborted) {
+            return aborted.abort.failedCondition() instanceof ReadCondition.AssumedVertex
+                    || aborted.abort.reason() == AbortReason.VERTEX_MARKED;
+        }
+        return !(error instanceof StratagraphException failure
+                        && (failure.getCode() == ErrorCode.RETRYABLE || failure.getCode() == ErrorCode.UNKNOWN_OUTCOME))
+                && transaction.getWriteState().assumptions().hasUnverifiedVertex();
+    }
+
     private void recordReads(GraphTransaction transaction) {
         keyReadCounter.increment((double) transaction.getCounters().getKeyReadCount());
         roundTripCounter.increment((double) transaction.getCounters().getRoundTripCount());
@@ -333,6 +360,7 @@ public final class TransactionManager {
         private final boolean isIdempotent;
         private final RequestContext context;
         private final Function<GraphTransaction, CompletableFuture<T>> body;
+        private boolean isFirstAttempt = true;
         private int retryCount;
         private int refusedReadCount;
         private int expiredSearchCount;
@@ -367,6 +395,10 @@ public final class TransactionManager {
 
         private void runAttempt(GraphTransaction transaction) {
             long startNanos = loop.getNanos();
+            if (isFirstAttempt && mayAssumeVertices()) {
+                transaction.getWriteState().assumptions().allowAssumptions();
+            }
+            isFirstAttempt = false;
             CompletableFuture<T> executed = Futures.callSafely(() -> body.apply(transaction));
             CompletableFuture<T> planned = transaction.isReadOnly()
                     ? executed
@@ -375,7 +407,7 @@ public final class TransactionManager {
             planned.whenComplete((value, error) -> {
                 if (error != null) {
                     rollBack(transaction);
-                    handleFailure(Futures.unwrap(error));
+                    handleAttemptFailure(transaction, Futures.unwrap(error));
                 } else if (transaction.isReadOnly()) {
                     recordReads(transaction);
                     result.complete(value);
@@ -392,9 +424,33 @@ public final class TransactionManager {
                 if (error == null) {
                     result.complete(value);
                 } else if (!contendedWrites.enqueueAfterConflict(this, transaction, Futures.unwrap(error))) {
-                    handleFailure(Futures.unwrap(error));
+                    handleAttemptFailure(transaction, Futures.unwrap(error));
                 }
             });
+        }
+
+        private boolean mayAssumeVertices() {
+            return mode == Mode.WRITE
+                    && options.equals(WriteOptions.DEFAULT)
+                    && view.getMap().featureVersion().hasAssumedVertices()
+                    && assumptionBudget.admitWrite();
+        }
+
+        /** Runs the request again at once if {@code error} may be the consequence of a wrong assumption. */
+        private void handleAttemptFailure(GraphTransaction transaction, Throwable error) {
+            if (!mayFollowFromAssumption(transaction, error)) {
+                handleFailure(error);
+                return;
+            }
+            transaction.reportAbort();
+            assumptionBudget.recordFailure();
+            assumptionFailureCounter.increment();
+            StratagraphException cancellation = context.getCancellation();
+            if (cancellation == null) {
+                start();
+            } else {
+                handleFailure(cancellation);
+            }
         }
 
         @Override

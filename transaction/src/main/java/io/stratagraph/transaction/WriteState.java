@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a write transaction has beyond its snapshot. */
-record WriteState(SnapshotCache cache, WriteSet writes, ReadSet reads) {
+record WriteState(SnapshotCache cache, WriteSet writes, ReadSet reads, AssumedVertices assumptions) {
     /** A write, a read condition or a cached record, with its entries in hash tables. */
     private static final long ENTRY_BYTES = 200;
 
@@ -25,7 +25,8 @@ record WriteState(SnapshotCache cache, WriteSet writes, ReadSet reads) {
         WriteSet writes = new WriteSet(snapshot.getSchema(), options);
         VertexQuery propertyQuery =
                 options.onlyRemoves() ? createRemovalQuery(snapshot.getSchema()) : VertexQuery.WHOLE;
-        return new WriteState(new SnapshotCache(snapshot, propertyQuery), writes, new ReadSet(writes));
+        SnapshotCache cache = new SnapshotCache(snapshot, propertyQuery);
+        return new WriteState(cache, writes, new ReadSet(writes), new AssumedVertices(cache, writes));
     }
 
     private static VertexQuery createRemovalQuery(Schema schema) {
@@ -53,7 +54,8 @@ record WriteState(SnapshotCache cache, WriteSet writes, ReadSet reads) {
         }
         boolean needsProperties = !query.filters().isEmpty()
                 || (query.returnsRecord() && !List.of().equals(query.propertyKeys()));
-        return cache.readVertices(storedIds, needsProperties).thenApply(storedRecords -> {
+        CompletableFuture<List<@Nullable VertexRecord>> read = cache.readVertices(storedIds, needsProperties);
+        return assumptions.joinExpectedReads(read, storedIds).thenApply(storedRecords -> {
             List<@Nullable VertexRecord> records = new ArrayList<>(isStored.length);
             int storedIndex = 0;
             for (int index = 0; index < isStored.length; index++) {

@@ -15,7 +15,8 @@ public sealed interface ReadCondition
                 ReadCondition.Adjacency,
                 ReadCondition.Claim,
                 ReadCondition.AdjacencyRange,
-                ReadCondition.EdgeHalf {
+                ReadCondition.EdgeHalf,
+                ReadCondition.AssumedVertex {
     int getSlot();
 
     /** Whether the vertex exists, and its label. Only creating and dropping it write this. */
@@ -86,6 +87,14 @@ public sealed interface ReadCondition
         @Override
         public int getSlot() {
             return edge.getVertex(half).getSlot();
+        }
+    }
+
+    /** Like {@link VertexExistence} for a vertex that the transaction has not read, and invalid too if it is absent. From feature version 4. */
+    record AssumedVertex(ElementId vertex) implements ReadCondition {
+        @Override
+        public int getSlot() {
+            return vertex.getSlot();
         }
     }
 }

@@ -121,6 +121,11 @@ public record IndexDefinition(
         }
     }
 
+    /** Returns whether {@link #checkValue} accepts {@code value}. */
+    public boolean fitsValue(Object value) {
+        return keyFormat.fits(type, value);
+    }
+
     /** Returns the claim of {@code value} if this index is unique, or null if the value does not fit. */
     public @Nullable ClaimKey findClaimKey(Object value) {
         return keyFormat.fits(type, value) ? ClaimKey.forUniqueValue(id, keyFormat.encodeClaim(type, value)) : null;

@@ -2,6 +2,7 @@ package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.runtime.cache.Slice;
 import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.storage.format.KeyLayout;
@@ -45,6 +46,19 @@ final class CommitLoader {
                 }
             }
         });
+        return keys;
+    }
+
+    /** See {@link GraphStore#loadAssumedRows}. */
+    @Nullable
+    LoadedKeys loadAssumedRows(List<ReadCondition> conditions) {
+        LoadedKeys keys = null;
+        for (ReadCondition condition : conditions) {
+            if (condition instanceof ReadCondition.AssumedVertex(ElementId id) && !vertices.isCached(id)) {
+                keys = keys == null ? store.createLoadedKeys() : keys;
+                keys.addKey(UnitKind.VALUE, vertices.getKey(id), WorkClass.COMMIT);
+            }
+        }
         return keys;
     }
 

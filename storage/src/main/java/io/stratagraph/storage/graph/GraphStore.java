@@ -192,7 +192,7 @@ public final class GraphStore implements AutoCloseable {
 
     /**
      * Returns the first of {@code conditions} whose keys a commit above {@code timestamp} wrote, or for which history cannot
-     * tell. Returns null if all of them hold.
+     * tell, or that assumes an absent vertex. Returns null if all of them hold. See {@link #loadAssumedRows}.
      */
     public @Nullable ReadCondition findChangedCondition(List<ReadCondition> conditions, long timestamp) {
         Map<ByteBuffer, Set<ElementId>> changedNeighbors = new HashMap<>();
@@ -212,6 +212,8 @@ public final class GraphStore implements AutoCloseable {
             Map<ReadCondition.Adjacency, Set<EdgeKey>> changedEdges) {
         return switch (condition) {
             case ReadCondition.VertexExistence read -> vertices.hasExistenceChangedSince(read.vertex(), timestamp);
+            case ReadCondition.AssumedVertex assumed ->
+                !containsVertex(assumed.vertex()) || vertices.hasExistenceChangedSince(assumed.vertex(), timestamp);
             case ReadCondition.Property read -> vertices.hasChangedSince(read.vertex(), timestamp, read.key()::equals);
             case ReadCondition.AllProperties read ->
                 vertices.hasChangedSince(
@@ -267,6 +269,11 @@ public final class GraphStore implements AutoCloseable {
      */
     public @Nullable LoadedKeys loadRows(List<Mutation> mutations, int maxVertexBytes) {
         return commitLoader.loadRows(mutations, maxVertexBytes);
+    }
+
+    /** Loads the vertices that {@code conditions} assume, so that validating them does not block. Returns null if all of them are cached. */
+    public @Nullable LoadedKeys loadAssumedRows(List<ReadCondition> conditions) {
+        return commitLoader.loadAssumedRows(conditions);
     }
 
     /** Returns whether the vertex exists after all applied commits. */

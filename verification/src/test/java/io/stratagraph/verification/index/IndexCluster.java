@@ -82,6 +82,14 @@ public final class IndexCluster {
         waitUntilReady();
     }
 
+    /** Returns a cluster whose nodes lack the latest feature version. */
+    public static IndexCluster startPreviousRelease() {
+        return new IndexCluster(
+                1,
+                new ClusterShape(STORAGE_NODE_COUNT, 2, 3, STORAGE_NODE_COUNT, 2),
+                new VersionRange(1, FeatureVersion.OLDEST_SERVED.getNumber()));
+    }
+
     void startIndexNode(SimulatedNode node) {
         startIndexNode(node, UnaryOperator.identity());
     }

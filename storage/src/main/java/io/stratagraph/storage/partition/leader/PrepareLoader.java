@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decodes one prepare, loads the vertices that it writes, and reserves what holding and applying it costs. A small prepare whose
+ * Decodes one prepare, loads the vertices that it writes or assumes, and reserves what holding and applying it costs. A small prepare whose
  * vertices are cached passes within the first call. A large one is decoded on another thread and loaded in slices.
  */
 final class PrepareLoader implements AutoCloseable {
@@ -40,6 +40,10 @@ final class PrepareLoader implements AutoCloseable {
             List<SearchCondition> searches,
             List<Mutation> mutations,
             List<AccessSet> accessSets) {
+        boolean assumesVertices() {
+            return conditions.stream().anyMatch(ReadCondition.AssumedVertex.class::isInstance);
+        }
+
         static Contents decodeRecord(PrepareRecord record) {
             PrepareRecord.Conditions conditions = record.decodeConditions();
             List<Mutation> mutations = record.decodeMutations();
@@ -81,7 +85,7 @@ final class PrepareLoader implements AutoCloseable {
         CompletableFuture<Contents> decoded = record.isSlowToDecode()
                 ? term.context.loop().runInBackground(() -> Contents.decodeRecord(record))
                 : Futures.callSafely(() -> CompletableFuture.completedFuture(Contents.decodeRecord(record)));
-        runAfter(decoded, () -> loadSlice(decoded.join(), 0));
+        runAfter(decoded, () -> loadAssumedRows(decoded.join()));
     }
 
     /** Measures the vertices again, since they may have grown while the prepare waited, and records the cost of applying it. */
@@ -97,6 +101,15 @@ final class PrepareLoader implements AutoCloseable {
     public void close() {
         loadedKeys.forEach(LoadedKeys::close);
         loadedKeys.clear();
+    }
+
+    private void loadAssumedRows(Contents contents) {
+        LoadedKeys rows = graph.loadAssumedRows(contents.conditions);
+        runAfterLoad(rows, () -> {
+            if (rows == null || reserveMemory(RowSizes.measureAssumedRows(graph, contents.conditions))) {
+                loadSlice(contents, 0);
+            }
+        });
     }
 
     private void loadSlice(Contents contents, int startIndex) {

@@ -254,6 +254,10 @@ public final class PrepareService {
                 return;
             }
             PrepareLoader.Contents contents = Objects.requireNonNull(loadedContents);
+            if (!term.getProposedFeatureVersion().hasAssumedVertices() && contents.assumesVertices()) {
+                waitForMetadata();
+                return;
+            }
             if (!ownsKeys(contents.accessSets())) {
                 reject(record.key(), vote, AbortReason.WRONG_PARTITION, term.state.describeForeignSlots());
                 return;

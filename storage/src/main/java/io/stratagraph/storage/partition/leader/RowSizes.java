@@ -2,6 +2,7 @@ package io.stratagraph.storage.partition.leader;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.protocol.transaction.PrepareRecord;
 import io.stratagraph.storage.graph.GraphStore;
@@ -27,6 +28,17 @@ final class RowSizes {
 
     RowSizes(GraphStore graph) {
         this.graph = graph;
+    }
+
+    /** Returns the memory of the loaded rows that {@code conditions} assume. */
+    static long measureAssumedRows(GraphStore graph, List<ReadCondition> conditions) {
+        long byteCount = 0;
+        for (ReadCondition condition : conditions) {
+            if (condition instanceof ReadCondition.AssumedVertex(ElementId id)) {
+                byteCount += Math.min(graph.getVertexBytes(id), MAX_LOADED_ROW_BYTES);
+            }
+        }
+        return byteCount;
     }
 
     /** Measures the transaction's next {@code mutations}, whose rows are loaded. */

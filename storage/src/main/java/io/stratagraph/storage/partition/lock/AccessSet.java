@@ -82,6 +82,7 @@ public final class AccessSet {
     private static Object getKey(ReadCondition condition) {
         return switch (condition) {
             case ReadCondition.VertexExistence existence -> existence.vertex();
+            case ReadCondition.AssumedVertex assumed -> assumed.vertex();
             case ReadCondition.Property property -> property.vertex();
             case ReadCondition.AllProperties properties -> properties.vertex();
             case ReadCondition.Adjacency adjacency -> adjacency.vertex();
@@ -106,7 +107,7 @@ public final class AccessSet {
 
     private static int getKind(ReadCondition condition) {
         return switch (condition) {
-            case ReadCondition.VertexExistence _, ReadCondition.Claim _ -> EXISTENCE;
+            case ReadCondition.VertexExistence _, ReadCondition.AssumedVertex _, ReadCondition.Claim _ -> EXISTENCE;
             case ReadCondition.Property _, ReadCondition.AllProperties _ -> PROPERTIES;
             case ReadCondition.Adjacency adjacency -> getEdgeKind(adjacency.direction());
             case ReadCondition.AdjacencyRange range -> getKind(range.list());
@@ -313,7 +314,7 @@ public final class AccessSet {
                 (mutation instanceof Mutation.AddEdge add && EdgeRanges.coversEdge(condition, add.half(), add.edge()))
                         || (mutation instanceof Mutation.RemoveEdge remove
                                 && EdgeRanges.coversEdge(condition, remove.half(), remove.edge()));
-            case ReadCondition.VertexExistence _, ReadCondition.Claim _ -> false;
+            case ReadCondition.VertexExistence _, ReadCondition.AssumedVertex _, ReadCondition.Claim _ -> false;
         };
     }
 

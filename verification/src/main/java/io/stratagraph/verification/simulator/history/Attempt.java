@@ -29,6 +29,9 @@ public final class Attempt {
     private final long snapshotTimestamp;
     private final Schema schema;
     private final @Nullable Attempt predecessor;
+    /** A view of those of its transaction. */
+    private final List<ElementId> assumedVertexIds;
+
     private final List<Step> steps = new ArrayList<>();
     private final List<ElementId> createdVertexIds = new ArrayList<>();
     private boolean hasReceipt;
@@ -40,7 +43,9 @@ public final class Attempt {
             long epoch,
             long snapshotTimestamp,
             Schema schema,
-            @Nullable Attempt predecessor) {
+            @Nullable Attempt predecessor,
+            List<ElementId> assumedVertexIds) {
+        this.assumedVertexIds = assumedVertexIds;
         this.predecessor = predecessor;
         this.number = number;
         this.request = request;
@@ -104,6 +109,11 @@ public final class Attempt {
     /** Returns whether an earlier attempt of its transaction must be refused, so that this one is not replayed. */
     boolean followsRejection(GraphModel snapshot) {
         return predecessor != null && predecessor.replayAtSnapshot(snapshot).getRejection() != null;
+    }
+
+    /** Returns whether the attempt took a vertex to exist that {@code snapshot} lacks. */
+    boolean hasWrongAssumption(GraphModel snapshot) {
+        return assumedVertexIds.stream().anyMatch(id -> snapshot.findVertex(id) == null);
     }
 
     /** Returns the first attempt of this one's transaction. */

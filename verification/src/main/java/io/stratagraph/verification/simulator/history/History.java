@@ -34,7 +34,8 @@ public final class History {
                 epoch,
                 transaction.getTimestamp(),
                 transaction.getSchema(),
-                lastAttempts.get(transaction));
+                lastAttempts.get(transaction),
+                transaction.getAssumedVertices());
         lastAttempts.put(transaction, attempt);
         attempts.add(attempt);
         return attempt;

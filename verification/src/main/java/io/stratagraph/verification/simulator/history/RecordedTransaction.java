@@ -74,8 +74,11 @@ public final class RecordedTransaction {
         });
     }
 
-    /** Returns whether all {@code ids} exist. */
+    /** Returns whether all {@code ids} exist. Three of four attempts assume that if they may, as the executor does. */
     public CompletableFuture<Boolean> testExistence(List<ElementId> ids) {
+        if (attempt.getNumber() % 4 != 0) {
+            transaction.tryExpectVertices(ids);
+        }
         return recordRead(reader -> reader.testVertices(ids, VertexQuery.EXISTENCE))
                 .thenApply(actual -> {
                     addRead(

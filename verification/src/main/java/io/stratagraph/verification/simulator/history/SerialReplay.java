@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Replays a history on a {@link GraphModel}, one attempt at a time in timestamp order.
  *
  * <p>Every attempt, aborted or not, is replayed at its snapshot, which checks snapshot reads and searches (P2, P3, P6).
+ * One that assumed an absent vertex must instead have had no effect.
  * A committed attempt is replayed again at its commit, where its reads must give the same results (serializability) and
  * its writes must keep unique values unique (P5). A committed attempt with an unknown version may take effect anywhere
  * after its snapshot, so the replay carries every state that some choice explains, and fails when none remains.
@@ -42,12 +43,14 @@ final class SerialReplay {
     private final Map<Attempt, List<Attempt>> unknownVersions = new HashMap<>();
 
     private final Set<Attempt> lastAttempts;
+    private final Predicate<Attempt> isCommitted;
 
     SerialReplay(
             List<Attempt> attempts,
             Predicate<Attempt> isCommitted,
             Function<Attempt, @Nullable Version> versions,
             LongToIntFunction tieRanks) {
+        this.isCommitted = isCommitted;
         Map<Request, Attempt> lastByRequest = new HashMap<>();
         for (Attempt attempt : attempts) {
             lastByRequest.put(attempt.getRequest(), attempt);
@@ -103,6 +106,10 @@ final class SerialReplay {
         if (candidate.state().hasDuplicate(attempt.getSchema(), index -> index.isReadyAt(event.timestamp()))) {
             throw new Violation("a ready unique index has a duplicate");
         }
+        if (attempt.hasWrongAssumption(candidate.state())) {
+            checkDiscarded(attempt);
+            return candidate;
+        }
         checkRefusal(attempt, candidate.state());
         if (!unknownVersions.containsKey(attempt)) {
             return candidate;
@@ -110,6 +117,18 @@ final class SerialReplay {
         return new Candidate(
                 candidate.state(),
                 Stream.concat(candidate.unplaced().stream(), Stream.of(attempt)).toList());
+    }
+
+    /** Nothing that an attempt with a wrong assumption has computed may reach the graph or the client. */
+    private void checkDiscarded(Attempt attempt) {
+        Request request = attempt.getRequest();
+        boolean isRefused = request.getErrorCode() == ErrorCode.CONSTRAINT_VIOLATION
+                || request.getErrorCode() == ErrorCode.INVALID_REQUEST;
+        if (isCommitted.test(attempt)
+                || attempt.equals(request.getAcknowledgedAttempt())
+                || (isRefused && lastAttempts.contains(attempt))) {
+            throw new Violation("an attempt that assumed an absent vertex was not discarded");
+        }
     }
 
     /** A final refusal needs a cause in the snapshot. Only a vertex id may be found taken later, at validation. */
