@@ -24,14 +24,14 @@ public final class ElementId implements Comparable<ElementId> {
 
     private static final int NEGATIVE_TAG = 0;
     private static final int ZERO_TAG = 1;
-    private static final int STRING_TAG = 10;
+    static final int STRING_TAG = 10;
 
     /** The integer, or the hash of {@code utf8} when that is not null. */
-    private final long bits;
+    final long bits;
 
-    private final byte @Nullable [] utf8;
+    final byte @Nullable [] utf8;
 
-    private ElementId(long bits, byte @Nullable [] utf8) {
+    ElementId(long bits, byte @Nullable [] utf8) {
         this.bits = bits;
         this.utf8 = utf8;
     }
@@ -72,14 +72,14 @@ public final class ElementId implements Comparable<ElementId> {
 
     public static ElementId readFrom(ByteReader reader) {
         int tag = reader.readByte();
-        return tag == STRING_TAG ? fromUtf8(reader.readBytes()) : of(reader.readBigEndian(getIntegerByteCount(tag)));
+        return tag == STRING_TAG ? fromUtf8(reader.readBytes()) : of(readInteger(reader, tag));
     }
 
     /** Returns the {@link #getHash} of the next id without allocating. */
     public static long readHash(ByteReader reader) {
         int tag = reader.readByte();
         if (tag != STRING_TAG) {
-            return Slots.hash(reader.readBigEndian(getIntegerByteCount(tag)));
+            return Slots.hash(readInteger(reader, tag));
         }
         int length = reader.readVarInt();
         return Slots.hash(reader.getBuffer(), reader.skip(length), length);
@@ -100,6 +100,11 @@ public final class ElementId implements Comparable<ElementId> {
         reader.skip(tag == STRING_TAG ? reader.readVarInt() : getIntegerByteCount(tag));
     }
 
+    /** Reads the integer that follows {@code tag}. */
+    static long readInteger(ByteReader reader, int tag) {
+        return reader.readBigEndian(getIntegerByteCount(tag));
+    }
+
     private static int getIntegerByteCount(int tag) {
         if (tag > STRING_TAG) {
             throw new MalformedDataException("Unknown id tag=" + tag);
@@ -108,11 +113,20 @@ public final class ElementId implements Comparable<ElementId> {
     }
 
     public void writeTo(ByteWriter writer) {
-        if (utf8 != null) {
-            writer.writeByte(STRING_TAG);
-            writer.writeBytes(utf8);
-            return;
+        if (utf8 == null) {
+            writeInteger(writer, bits);
+        } else {
+            writeString(writer, utf8, 0, utf8.length);
         }
+    }
+
+    static void writeString(ByteWriter writer, byte[] utf8, int offset, int length) {
+        writer.writeByte(STRING_TAG);
+        writer.writeVarInt(length);
+        writer.writeRaw(utf8, offset, length);
+    }
+
+    static void writeInteger(ByteWriter writer, long bits) {
         int byteCount = Long.BYTES - Long.numberOfLeadingZeros(bits) / 8;
         writer.writeByte(bits < 0 ? NEGATIVE_TAG : ZERO_TAG + byteCount);
         int end = writer.getSize() + byteCount;

@@ -6,7 +6,6 @@ import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.VertexRecord;
-import io.stratagraph.model.query.AdjacencyPage;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.Disjunction;
 import io.stratagraph.model.query.NumberSummary;
@@ -120,7 +119,7 @@ public final class GraphReader {
     public CompletableFuture<List<Page<ElementId>>> readNeighbors(
             List<ElementId> ids, AdjacencyQuery query, EdgeTest laterFilters) {
         if (state == null) {
-            return snapshot.readAdjacency(ids, query, AdjacencyPage::neighbors);
+            return snapshot.readNeighbors(ids, query);
         }
         Direction otherEnd = query.direction().getOpposite();
         return readEdges(ids, query, laterFilters)

@@ -1,6 +1,7 @@
 package io.stratagraph.model.query;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.IdList;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
@@ -67,8 +68,17 @@ public record AdjacencyPage(
         endPage(writer, offset, page.neighbors.size(), page.count, page.summary, page.cursor);
     }
 
-    private static AdjacencyPage read(ByteReader reader) {
-        List<ElementId> neighbors = ElementId.readList(reader, reader.readInt());
+    public static AdjacencyPage read(ByteReader reader) {
+        return readAfterNeighbors(reader, ElementId.readList(reader, reader.readInt()));
+    }
+
+    /** Reads a page, adds its neighbors to {@code neighbors}, and returns its cursor. */
+    public static byte @Nullable [] readNeighbors(ByteReader reader, IdList neighbors) {
+        neighbors.addEncoded(reader, reader.readInt());
+        return readAfterNeighbors(reader, List.of()).cursor;
+    }
+
+    private static AdjacencyPage readAfterNeighbors(ByteReader reader, List<ElementId> neighbors) {
         List<EdgeRecord> edges = EdgeRuns.readEdges(reader);
         int count = reader.readVarInt();
         int flags = reader.readByte();

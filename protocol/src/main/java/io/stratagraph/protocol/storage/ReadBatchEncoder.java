@@ -1,6 +1,7 @@
 package io.stratagraph.protocol.storage;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.IdList;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.graph.ClaimKey;
 import java.util.Arrays;
@@ -36,6 +37,11 @@ public final class ReadBatchEncoder {
         } else {
             ClaimKey.CODEC.encode(writer, (ClaimKey) key);
         }
+    }
+
+    /** Writes the id at {@code index} of {@code ids}. */
+    public void writeId(IdList ids, int index) {
+        ids.writeTo(index, writer);
     }
 
     /** Returns the reads that were written, and starts the next batch. */

@@ -9,9 +9,9 @@ import io.stratagraph.runtime.cache.CachePrefetcher;
 import io.stratagraph.runtime.cache.FrequencySketch;
 import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.transaction.read.CachedReads;
+import io.stratagraph.transaction.read.FrontierRead;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +41,7 @@ final class LaneReader implements CachedReads {
     private final ByteWriter entryBuffer = new ByteWriter();
     private final FrequencySketch missCounts;
     private final AtomicBoolean isSignaled = new AtomicBoolean();
-    private List<CachedRead<?>> waitingReads = new ArrayList<>();
+    private List<CachedRead> waitingReads = new ArrayList<>();
     private List<Miss> misses = new ArrayList<>();
     private volatile boolean hasWaitingReads;
     private long requestedEpoch;
@@ -56,26 +56,27 @@ final class LaneReader implements CachedReads {
     }
 
     @Override
-    public <V extends @Nullable Object> CompletableFuture<List<V>> read(Read<V> read) {
-        KeyLookup lookup = read.ids().size() > MAX_KEY_COUNT || read.context().getWorkClass() == WorkClass.BACKGROUND
-                ? null
-                : tryCreateLookup(read.operation());
+    public void read(FrontierRead<?> read) {
+        KeyLookup lookup =
+                read.getIds().size() > MAX_KEY_COUNT || read.getContext().getWorkClass() == WorkClass.BACKGROUND
+                        ? null
+                        : tryCreateLookup(read.getOperation());
         if (lookup == null) {
-            return read.storageReader().apply(read.ids());
+            read.readAllFromStorage();
+            return;
         }
-        long epoch = view.getEpoch(read.timestamp());
-        requestSync(epoch, read.timestamp());
-        CachedRead<V> result = new CachedRead<>(this, read, lookup, epoch);
+        long epoch = view.getEpoch(read.getTimestamp());
+        requestSync(epoch, read.getTimestamp());
+        CachedRead result = new CachedRead(this, read, lookup, epoch);
         if (++inlineReadCount % MAX_INLINE_READ_COUNT == 0) {
             loop.execute(WorkClass.SHORT_READ, result::lookUpKeys);
         } else {
             result.lookUpKeys();
         }
-        return result;
     }
 
     /** Resumes {@code read} once none of its partitions is closing. */
-    void waitForPartitions(CachedRead<?> read) {
+    void waitForPartitions(CachedRead read) {
         waitingReads.add(read);
         hasWaitingReads = true;
         // The cache's loop may have made its progress before it could see the flag.
@@ -131,9 +132,9 @@ final class LaneReader implements CachedReads {
 
     private void resumeReads() {
         isSignaled.set(false);
-        List<CachedRead<?>> reads = waitingReads;
+        List<CachedRead> reads = waitingReads;
         waitingReads = new ArrayList<>();
-        for (CachedRead<?> read : reads) {
+        for (CachedRead read : reads) {
             if (read.isWaiting()) {
                 waitingReads.add(read);
             } else {

@@ -1,6 +1,6 @@
 package io.stratagraph.transaction.read;
 
-import io.stratagraph.model.ElementId;
+import io.stratagraph.model.IdList;
 import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.ByteReader;
@@ -11,22 +11,17 @@ import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.runtime.work.WorkClass;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One read of many keys: splits them by partition, and completes with one value per key, in their order, or with the
- * first failure. It proceeds in rounds of one part per partition, which bounds the keys and bytes in transit.
- *
- * @param <K> {@link ElementId} or {@link ClaimKey}
+ * One read of many keys, which completes with one value per key, in their order, or with the first failure. The {@link CachedReads} may set
+ * some of the values. The other keys are split by partition, and read in rounds of one part per partition, which bounds the keys and bytes
+ * in transit.
  */
-final class FrontierRead<K, V extends @Nullable Object> extends CompletableFuture<List<V>> {
+public final class FrontierRead<V extends @Nullable Object> extends CompletableFuture<List<V>> {
     /** Bounds the time for which one part occupies a storage node's loop. */
     static final int MAX_PART_KEY_COUNT = 512;
 
@@ -49,28 +44,35 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
 
     private static final int HEAP_BYTES_PER_ENCODED_BYTE = 4;
 
-    private final ReadBatcher batcher;
-    /** Callers pass lists of many classes, so each access to a list would be a virtual call. */
-    private final Object[] keys;
+    private static final ReadOperation CLAIMS = new ReadOperation.Claims(List.of());
+    private static final IdList NO_IDS = new IdList(0);
+    private static final byte[] NO_TEMPLATE = {};
+    private static final int[] NO_LINKS = {};
 
-    private final long timestamp;
+    private final Snapshot snapshot;
     private final RequestContext context;
-    private final BiFunction<ByteReader, K, V> valueDecoder;
-    private final @Nullable Function<K, V> postponedValueFactory;
-    private final byte[] template;
-    private final int keyCost;
-    private final boolean readsEdges;
+    private final IdList ids;
+
+    /** The keys instead of {@code ids}, unless null. */
+    private final @Nullable List<ClaimKey> claims;
+
+    private final ReadOperation operation;
+    private final ResultColumn<V> results;
+
+    /** The keys without a result; at least 0. */
+    private int openKeyCount;
+
+    /** Set when the first key goes to storage, like {@code links}. */
+    private byte[] template = NO_TEMPLATE;
 
     /** Links the keys of each partition; see {@link KeySplitter}. */
-    private final int[] nextKeyIndexes;
+    private int[] links = NO_LINKS;
 
-    private @Nullable Object @Nullable [] values;
+    /** The stack of the parts that have a result to decode. */
+    private @Nullable Part receivedParts;
 
-    /** The parts of the current round that have a result to decode, or further keys. */
-    private List<Part> receivedParts = new ArrayList<>();
-
-    /** Whether a null among the values stands for a key that a filter has rejected. */
-    private boolean omitsRejections;
+    /** The stack of the parts whose result is decoded, and lacked some of their keys. */
+    private @Nullable Part unfinishedParts;
 
     private int openPartCount;
 
@@ -81,121 +83,177 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
     /** Set while memory is reserved. An evicted request is no longer charged, so its results must not wait for their turn. */
     private @Nullable Runnable cancelListener;
 
-    /**
-     * @param operation the read, without keys
-     * @param valueDecoder decodes the value of one key; the values of a filter are {@code Boolean}s
-     * @param postponedValueFactory returns a value that reads its key on demand; null if every key must be read now
-     */
-    FrontierRead(
-            ReadBatcher batcher,
-            List<K> keys,
-            long timestamp,
-            RequestContext context,
-            ReadOperation operation,
-            BiFunction<ByteReader, K, V> valueDecoder,
-            @Nullable Function<K, V> postponedValueFactory) {
-        this.batcher = batcher;
-        this.keys = keys.toArray();
-        this.timestamp = timestamp;
-        this.context = context;
-        this.valueDecoder = valueDecoder;
-        this.postponedValueFactory = postponedValueFactory;
-        this.template = batcher.getTemplate(operation);
-        this.keyCost =
-                operation instanceof ReadOperation.Adjacency read && read.cursor() != null ? CONTINUATION_COST : 1;
-        this.readsEdges = operation instanceof ReadOperation.Adjacency;
-        this.nextKeyIndexes = new int[keys.size()];
+    /** {@code operation} has no keys. */
+    FrontierRead(Snapshot snapshot, IdList ids, ReadOperation operation, ResultColumn<V> results) {
+        this(snapshot, ids, null, operation, results);
     }
 
-    /** Sends the first round. There must be at least one key. */
-    void start(SlotTable slots) {
-        batcher.keySplitter.splitKeys(keys, slots, nextKeyIndexes, this::sendPart);
+    private FrontierRead(
+            Snapshot snapshot,
+            IdList ids,
+            @Nullable List<ClaimKey> claims,
+            ReadOperation operation,
+            ResultColumn<V> results) {
+        this.snapshot = snapshot;
+        this.context = snapshot.getContext();
+        this.ids = ids;
+        this.claims = claims;
+        this.operation = operation;
+        this.results = results;
+        this.openKeyCount = results.size();
+    }
+
+    static FrontierRead<byte[]> createForClaims(Snapshot snapshot, List<ClaimKey> keys) {
+        return new FrontierRead<>(snapshot, NO_IDS, List.copyOf(keys), CLAIMS, new ClaimValues(keys.size()));
+    }
+
+    /** Returns the keys, which the caller must not change. */
+    public IdList getIds() {
+        return ids;
+    }
+
+    /** Returns the read, without keys. */
+    public ReadOperation getOperation() {
+        return operation;
+    }
+
+    public long getTimestamp() {
+        return snapshot.getTimestamp();
+    }
+
+    public SlotTable getSlots() {
+        return snapshot.slots;
+    }
+
+    public RequestContext getContext() {
+        return context;
+    }
+
+    public ResultColumn<V> getResults() {
+        return results;
+    }
+
+    /** Records that {@code count} further results are set, and completes the read if they were the last. */
+    public void finishKeys(int count) {
+        openKeyCount -= count;
+        if (openKeyCount < 0) {
+            throw new IllegalStateException("A read has openKeyCount=" + openKeyCount);
+        }
+        if (openKeyCount == 0) {
+            releaseMemory();
+            complete(results);
+        }
+    }
+
+    public void readAllFromStorage() {
+        readFromStorage(null, results.size());
+    }
+
+    /** Reads the keys at the first {@code count} of {@code keyIndexes}, or the first {@code count} keys if that is null. It does not keep the array. */
+    public void readFromStorage(int @Nullable [] keyIndexes, int count) {
+        if (count == 0) {
+            finishKeys(0);
+            return;
+        }
+        StratagraphException cancellation = context.getCancellation();
+        if (cancellation != null) {
+            completeExceptionally(cancellation);
+            return;
+        }
+        context.recordWork(count);
+        snapshot.getCounters().countRoundTrip();
+        snapshot.getCounters().keyReadCount += count;
+        if (links.length == 0) {
+            links = new int[results.size()];
+            template = snapshot.batcher.getTemplate(operation);
+        }
+        for (int position = 0; position < count; position++) {
+            int index = keyIndexes == null ? position : keyIndexes[position];
+            links[index] =
+                    claims == null ? ids.getSlot(index) : claims.get(index).getSlot();
+        }
+        snapshot.batcher.keySplitter.splitKeys(keyIndexes, count, links, snapshot.slots, this::sendPart);
     }
 
     private void sendPart(int partition, int firstKeyIndex, int remainingCount) {
         openPartCount++;
-        batcher.add(new Part(partition, firstKeyIndex, remainingCount));
+        snapshot.batcher.add(new Part(partition, firstKeyIndex, remainingCount));
     }
 
-    @SuppressWarnings("unchecked")
-    private K getKey(int index) {
-        return (K) keys[index];
-    }
-
-    private @Nullable Object[] getValues() {
-        if (values == null) {
-            values = new Object[nextKeyIndexes.length];
-        }
-        return values;
-    }
-
-    /** Decodes the received parts from {@code partIndex} on, each in a task of its own, and then finishes the round. */
-    private void decodeInBackground(int partIndex) {
-        if (partIndex >= receivedParts.size()) {
+    /** Decodes each received part in a task of its own, and then finishes the round. */
+    private void decodeInBackground() {
+        if (receivedParts == null) {
             finishRound();
             return;
         }
-        Part part = receivedParts.get(partIndex);
-        context.executeInBackground(batcher.getLoop()::execute, () -> {
+        context.executeInBackground(snapshot.batcher.getLoop()::execute, () -> {
             try {
                 context.throwIfCancelled();
-                part.decodeResult(getValues());
+                decodeNextPart();
             } catch (RuntimeException e) {
                 completeExceptionally(e);
             }
-            decodeInBackground(partIndex + 1);
+            decodeInBackground();
         });
     }
 
+    private void decodeNextPart() {
+        Part part = receivedParts;
+        if (part == null) {
+            return;
+        }
+        receivedParts = part.next;
+        part.decodeResult();
+        if (part.remainingCount > 0) {
+            part.next = unfinishedParts;
+            unfinishedParts = part;
+        }
+    }
+
     /** Decodes all results of a round at once, so that the steps that follow find the values in the processor's cache. */
-    @SuppressWarnings("unchecked")
     private void finishRound() {
         if (isDone()) {
             return;
         }
-        List<Part> finishedParts = receivedParts;
-        receivedParts = new ArrayList<>();
         undecodedBytes = 0;
-        @Nullable Object[] values = getValues();
         try {
-
-            for (Part part : finishedParts) {
-                part.decodeResult(values);
-                if (part.remainingCount > 0) {
-                    continuePart(part, values);
-                }
+            while (receivedParts != null) {
+                decodeNextPart();
+            }
+            for (Part part = unfinishedParts; part != null; part = unfinishedParts) {
+                unfinishedParts = part.next;
+                continuePart(part);
             }
         } catch (RuntimeException e) {
             completeExceptionally(e);
             return;
         }
-        if (openPartCount == 0) {
-            releaseMemory();
-            for (int index = 0; omitsRejections && index < values.length; index++) {
-                values[index] = Objects.requireNonNullElse(values[index], false);
-            }
-            complete((List<V>) Arrays.asList(values));
-        }
+        finishKeys(0);
     }
 
     @Override
     public boolean completeExceptionally(Throwable error) {
+        if (isDone()) {
+            return false;
+        }
         releaseMemory();
-        values = null;
-        receivedParts.forEach(part -> part.result = null);
-        receivedParts.clear();
+        results.discardValues();
+        for (; receivedParts != null; receivedParts = receivedParts.next) {
+            receivedParts.result = null;
+        }
+        unfinishedParts = null;
         return super.completeExceptionally(error);
     }
 
-    private void continuePart(Part part, @Nullable Object[] target) {
-        if (postponedValueFactory == null || receivedBytes < MAX_EAGER_BYTES) {
+    private void continuePart(Part part) {
+        while (receivedBytes >= MAX_EAGER_BYTES
+                && part.remainingCount > 0
+                && results.tryPostponeValue(part.firstKeyIndex)) {
+            part.takeKeyIndex();
+        }
+        if (part.remainingCount > 0) {
             context.throwIfCancelled();
             sendPart(part.partition, part.firstKeyIndex, part.remainingCount);
-            return;
-        }
-        while (part.remainingCount > 0) {
-            int keyIndex = part.takeKeyIndex();
-            target[keyIndex] = postponedValueFactory.apply(getKey(keyIndex));
         }
     }
 
@@ -238,6 +296,9 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
         private int remainingCount;
         private @Nullable ReadResult result;
 
+        /** The part below this one on its stack. */
+        private @Nullable Part next;
+
         private Part(int partition, int firstKeyIndex, int remainingCount) {
             this.partition = partition;
             this.firstKeyIndex = firstKeyIndex;
@@ -245,9 +306,13 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
         }
 
         void writeTo(ReadBatchEncoder encoder) {
-            encoder.writeRead(timestamp, template, getKeyCount());
-            for (int count = getKeyCount(), index = firstKeyIndex; count > 0; count--, index = nextKeyIndexes[index]) {
-                encoder.writeKey(keys[index]);
+            encoder.writeRead(getTimestamp(), template, getKeyCount());
+            for (int count = getKeyCount(), index = firstKeyIndex; count > 0; count--, index = links[index]) {
+                if (claims == null) {
+                    encoder.writeId(ids, index);
+                } else {
+                    encoder.writeKey(claims.get(index));
+                }
             }
         }
 
@@ -258,7 +323,7 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
 
         @Override
         long getTimestamp() {
-            return timestamp;
+            return snapshot.getTimestamp();
         }
 
         @Override
@@ -268,7 +333,8 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
 
         @Override
         int getCost() {
-            return getKeyCount() * keyCost;
+            boolean isContinuation = operation instanceof ReadOperation.Adjacency read && read.cursor() != null;
+            return getKeyCount() * (isContinuation ? CONTINUATION_COST : 1);
         }
 
         @Override
@@ -285,10 +351,11 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
                     && matches.count() == remainingCount
                     && !matches.hasMatch()) {
                 // Among many partitions, most parts of a selective filter end here, and are never loaded again.
-                omitsRejections = true;
+                openKeyCount -= remainingCount;
             } else if (!isDone()) {
                 result = newResult;
-                receivedParts.add(this);
+                next = receivedParts;
+                receivedParts = this;
             }
             return --openPartCount == 0;
         }
@@ -296,8 +363,10 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
         @Override
         void continueRead() {
             if ((undecodedBytes > MAX_INLINE_DECODE_BYTES && context.getWorkClass() == WorkClass.BACKGROUND)
-                    || (undecodedBytes > MAX_INLINE_EDGE_BYTES && readsEdges && context.isSheddable())) {
-                decodeInBackground(0);
+                    || (undecodedBytes > MAX_INLINE_EDGE_BYTES
+                            && operation instanceof ReadOperation.Adjacency
+                            && context.isSheddable())) {
+                decodeInBackground();
             } else {
                 finishRound();
             }
@@ -309,28 +378,24 @@ final class FrontierRead<K, V extends @Nullable Object> extends CompletableFutur
 
         private int takeKeyIndex() {
             int keyIndex = firstKeyIndex;
-            firstKeyIndex = nextKeyIndexes[keyIndex];
+            firstKeyIndex = links[keyIndex];
+            openKeyCount--;
             remainingCount--;
             return keyIndex;
         }
 
-        /** Has no effect the second time. */
-        private void decodeResult(@Nullable Object[] target) {
-            ReadResult received = result;
+        private void decodeResult() {
+            ReadResult received = Objects.requireNonNull(result);
             result = null;
-            if (received == null) {
-                return;
-            }
             if (received instanceof ReadResult.Matches matches) {
                 for (int index = 0; index < matches.count() && remainingCount > 0; index++) {
-                    target[takeKeyIndex()] = matches.isMatch(index);
+                    ((VertexMatches) results).setMatch(takeKeyIndex(), matches.isMatch(index));
                 }
                 return;
             }
             ByteReader reader = ((ReadResult.KeyResults) received).newReader();
             while (remainingCount > 0 && reader.hasRemaining()) {
-                int keyIndex = takeKeyIndex();
-                target[keyIndex] = valueDecoder.apply(reader, getKey(keyIndex));
+                results.readValue(takeKeyIndex(), reader);
             }
             if (reader.hasRemaining()) {
                 throw new MalformedDataException("The result of partition=%d has extraBytes=%d"

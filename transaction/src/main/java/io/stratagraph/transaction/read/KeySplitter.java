@@ -1,7 +1,7 @@
 package io.stratagraph.transaction.read;
 
 import io.stratagraph.model.SlotTable;
-import io.stratagraph.protocol.storage.ReadOperation;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Links the keys of a read into one chain per partition, in their order, at a cost that is independent of the partition count.
@@ -23,8 +23,12 @@ final class KeySplitter {
     /** Whether the last call ended with an exception. */
     private boolean isInterrupted;
 
-    /** Sets {@code nextKeyIndexes[i]} to the index of the key that follows key {@code i} in its chain, if one does. */
-    void splitKeys(Object[] keys, SlotTable slots, int[] nextKeyIndexes, ChainConsumer consumer) {
+    /**
+     * Splits the keys whose indexes are the first {@code count} of {@code keyIndexes}, or are below {@code count} if that is null.
+     *
+     * @param links has the slot of each of those keys, and receives the index of the key that follows it in its chain, if one does
+     */
+    void splitKeys(int @Nullable [] keyIndexes, int count, int[] links, SlotTable slots, ChainConsumer consumer) {
         if (isInterrupted || keyCounts.length < slots.getServingCount()) {
             keyCounts = new int[slots.getServingCount()];
             firstKeyIndexes = new int[keyCounts.length];
@@ -32,9 +36,10 @@ final class KeySplitter {
         }
         isInterrupted = true;
         int usedCount = 0;
-        for (int index = nextKeyIndexes.length - 1; index >= 0; index--) {
-            int servingIndex = slots.getServingIndex(ReadOperation.getSlot(keys[index]));
-            nextKeyIndexes[index] = firstKeyIndexes[servingIndex];
+        for (int position = count - 1; position >= 0; position--) {
+            int index = keyIndexes == null ? position : keyIndexes[position];
+            int servingIndex = slots.getServingIndex(links[index]);
+            links[index] = firstKeyIndexes[servingIndex];
             firstKeyIndexes[servingIndex] = index;
             // A branch on whether the partition is new would be mispredicted for most keys.
             usedServingIndexes[usedCount] = servingIndex;

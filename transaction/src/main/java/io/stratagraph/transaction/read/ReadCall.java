@@ -73,7 +73,7 @@ final class ReadCall {
     }
 
     void add(ReadPart part, ReadBatchEncoder encoder) {
-        if (part instanceof FrontierRead<?, ?>.Part keys) {
+        if (part instanceof FrontierRead<?>.Part keys) {
             keys.writeTo(encoder);
         } else {
             scan = ((ScanPart) part).getRequest();

@@ -1,9 +1,9 @@
 package io.stratagraph.transaction.read;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.IdList;
 import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.StratagraphException;
-import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeRecord;
@@ -17,16 +17,13 @@ import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadRequest;
 import io.stratagraph.protocol.storage.ReadResult;
-import io.stratagraph.protocol.storage.VertexResults;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.work.RequestContext;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -43,14 +40,11 @@ public final class Snapshot {
     /** Reading at the source takes a request per target, which costs more than it saves for a large frontier. */
     private static final int MAX_REVERSED_TARGET_COUNT = 256;
 
-    /** No stored vertex has an empty label. */
-    private static final VertexRecord UNREAD_VERTEX = new VertexRecord(ElementId.of(0), "", Map.of());
-
     private final ClusterView view;
-    private final ReadBatcher batcher;
+    final ReadBatcher batcher;
     private final long timestamp;
     private final Schema schema;
-    private final SlotTable slots;
+    final SlotTable slots;
     private final ReadCounters counters;
     private RequestContext context;
 
@@ -119,30 +113,25 @@ public final class Snapshot {
 
     /** Returns, for each of {@code ids}, its record or null if it is absent or does not match. */
     public CompletableFuture<List<@Nullable VertexRecord>> readVertices(List<ElementId> ids, VertexQuery query) {
-        return readRecords(ids, query, null);
+        return readRecords(ids, query, false);
     }
 
     /** Like {@link #readVertices}, for the first of {@code ids} that have a few MiB together, and at least for one. */
     public CompletableFuture<List<@Nullable VertexRecord>> readLeadingVertices(List<ElementId> ids, VertexQuery query) {
-        return readRecords(ids, query, _ -> UNREAD_VERTEX).thenApply(records -> {
-            int readCount = records.indexOf(UNREAD_VERTEX);
+        return readRecords(ids, query, true).thenApply(records -> {
+            int readCount = records.indexOf(VertexRecords.UNREAD_VERTEX);
             return readCount < 0 ? records : new ArrayList<>(records.subList(0, readCount));
         });
     }
 
     private CompletableFuture<List<@Nullable VertexRecord>> readRecords(
-            List<ElementId> ids,
-            VertexQuery query,
-            @Nullable Function<ElementId, @Nullable VertexRecord> postponedValueFactory) {
+            List<ElementId> ids, VertexQuery query, boolean mayPostpone) {
+        IdList keys = IdList.convertIds(ids);
         FrontFilters filters = FrontFilters.trySplit(query);
-        BiFunction<ByteReader, ElementId, @Nullable VertexRecord> valueDecoder = filters == null
-                ? VertexResults::readRecord
-                : (reader, id) -> filters.filterRecord(VertexResults.readRecord(reader, id));
-        return readIds(
-                ids,
+        return this.<@Nullable VertexRecord>readIds(
+                keys,
                 new ReadOperation.Vertices(filters == null ? query : filters.storageQuery(), List.of()),
-                valueDecoder,
-                postponedValueFactory);
+                new VertexRecords(keys, filters, mayPostpone));
     }
 
     public CompletableFuture<List<Boolean>> testVertices(List<ElementId> ids, VertexQuery query) {
@@ -150,15 +139,30 @@ public final class Snapshot {
             return readVertices(ids, query)
                     .thenApply(records -> records.stream().map(Objects::nonNull).toList());
         }
-        return readIds(ids, new ReadOperation.Vertices(query, List.of()), (reader, _) -> reader.readBoolean(), null);
+        return readIds(
+                IdList.convertIds(ids), new ReadOperation.Vertices(query, List.of()), new VertexMatches(ids.size()));
     }
 
     public CompletableFuture<List<byte[]>> readClaims(List<ClaimKey> keys) {
-        return readBatch(keys, new ReadOperation.Claims(List.of()), (reader, _) -> reader.readBytes(), null);
+        FrontierRead<byte[]> read = FrontierRead.createForClaims(this, keys);
+        read.readAllFromStorage();
+        return read;
     }
 
     public CompletableFuture<List<Page<EdgeRecord>>> readEdges(List<ElementId> ids, AdjacencyQuery query) {
         return readAdjacency(ids, query, AdjacencyPage::edges);
+    }
+
+    /** Returns the first page of neighbors of each of {@code ids}, usually as {@link NeighborLists}. */
+    public CompletableFuture<List<Page<ElementId>>> readNeighbors(List<ElementId> ids, AdjacencyQuery query) {
+        if (query.neighbor() != null) {
+            return readAdjacency(ids, query, AdjacencyPage::neighbors);
+        }
+        IdList keys = IdList.convertIds(ids);
+        return readIds(
+                keys,
+                new ReadOperation.Adjacency(query, List.of(), null),
+                new NeighborLists(keys, new ListReader<>(this, query, AdjacencyPage::neighbors)));
     }
 
     /** Returns the first page at each of {@code ids}, with the items that {@code itemsOf} selects. */
@@ -170,13 +174,14 @@ public final class Snapshot {
                     .map(target -> readAtSource(source, target, query, itemsOf))
                     .toList());
         }
-        return readPages(ids, query, null, itemsOf);
+        return readPages(ids, new ListReader<>(this, query, itemsOf), null);
     }
 
     /** Reads the page at {@code cursor}, which is null or comes from the same query at any snapshot. */
     public CompletableFuture<AdjacencyPage> readAdjacencyPage(
             ElementId id, AdjacencyQuery query, byte @Nullable [] cursor) {
-        return readPage(id, query, cursor, page -> List.of(page))
+        return new ListReader<AdjacencyPage>(this, query, page -> List.of(page))
+                .readPage(id, cursor)
                 .thenCompose(first -> first.collectItems(1))
                 .thenApply(List::getFirst);
     }
@@ -221,66 +226,25 @@ public final class Snapshot {
                 .thenApply(List::getFirst);
     }
 
-    private <T> CompletableFuture<List<Page<T>>> readPages(
-            List<ElementId> ids,
-            AdjacencyQuery query,
-            byte @Nullable [] cursor,
-            Function<AdjacencyPage, List<T>> itemsOf) {
+    <T> CompletableFuture<List<Page<T>>> readPages(
+            List<ElementId> ids, ListReader<T> listReader, byte @Nullable [] cursor) {
         context.recordWork(cursor == null ? 0 : CONTINUATION_WORK_UNITS);
+        IdList keys = IdList.convertIds(ids);
         return readIds(
-                ids,
-                new ReadOperation.Adjacency(query, List.of(), cursor),
-                (reader, id) -> {
-                    AdjacencyPage page = AdjacencyPage.CODEC.decode(reader);
-                    byte[] nextCursor = page.cursor();
-                    return new Page<>(
-                            itemsOf.apply(page),
-                            nextCursor == null ? null : () -> readPage(id, query, nextCursor, itemsOf));
-                },
-                id -> new Page<>(List.of(), () -> readPage(id, query, cursor, itemsOf)));
-    }
-
-    private <T> CompletableFuture<Page<T>> readPage(
-            ElementId id, AdjacencyQuery query, byte @Nullable [] cursor, Function<AdjacencyPage, List<T>> itemsOf) {
-        return readPages(List.of(id), query, cursor, itemsOf).thenApply(List::getFirst);
+                keys,
+                new ReadOperation.Adjacency(listReader.query(), List.of(), cursor),
+                new AdjacencyPages<>(keys, listReader, cursor));
     }
 
     private <V extends @Nullable Object> CompletableFuture<List<V>> readIds(
-            List<ElementId> ids,
-            ReadOperation operation,
-            BiFunction<ByteReader, ElementId, V> valueDecoder,
-            @Nullable Function<ElementId, V> postponedValueFactory) {
+            IdList ids, ReadOperation operation, ResultColumn<V> results) {
+        FrontierRead<V> read = new FrontierRead<>(this, ids, operation, results);
         CachedReads cache = batcher.findCache();
-        return cache == null || ids.isEmpty()
-                ? readBatch(ids, operation, valueDecoder, postponedValueFactory)
-                : cache.read(new CachedReads.Read<>(
-                        ids,
-                        operation,
-                        timestamp,
-                        slots,
-                        context,
-                        valueDecoder,
-                        missedIds -> readBatch(missedIds, operation, valueDecoder, postponedValueFactory)));
-    }
-
-    private <K, V extends @Nullable Object> CompletableFuture<List<V>> readBatch(
-            List<K> keys,
-            ReadOperation operation,
-            BiFunction<ByteReader, K, V> valueDecoder,
-            @Nullable Function<K, V> postponedValueFactory) {
-        if (keys.isEmpty()) {
-            return CompletableFuture.completedFuture(List.of());
+        if (cache == null || ids.isEmpty()) {
+            read.readAllFromStorage();
+        } else {
+            cache.read(read);
         }
-        StratagraphException cancellation = context.getCancellation();
-        if (cancellation != null) {
-            return CompletableFuture.failedFuture(cancellation);
-        }
-        context.recordWork(keys.size());
-        counters.countRoundTrip();
-        counters.keyReadCount += keys.size();
-        FrontierRead<K, V> read =
-                new FrontierRead<>(batcher, keys, timestamp, context, operation, valueDecoder, postponedValueFactory);
-        read.start(slots);
         return read;
     }
 }

@@ -28,9 +28,8 @@ class KeySplitterTest {
     @Test
     void failedCallDoesNotAffectTheNextOne() {
         SlotTable slots = SlotTable.divideEvenly(2);
-        List<?> keys = List.of("no key", ElementId.of(1), ElementId.of(2));
-        assertThatThrownBy(() -> splitter.splitKeys(keys.toArray(), slots, new int[keys.size()], (_, _, _) -> {}))
-                .isInstanceOf(ClassCastException.class);
+        assertThatThrownBy(() -> splitter.splitKeys(new int[] {3, 0, 1}, 3, new int[3], slots, (_, _, _) -> {}))
+                .isInstanceOf(IndexOutOfBoundsException.class);
 
         checkRandomKeys(slots);
     }
@@ -39,13 +38,18 @@ class KeySplitterTest {
         List<ElementId> keys = random.longs(random.nextInt(1, 200), 0, 300)
                 .mapToObj(ElementId::of)
                 .toList();
-        int[] nextKeyIndexes = new int[keys.size()];
+        int[] nextKeyIndexes = keys.stream().mapToInt(ElementId::getSlot).toArray();
+        int[] keyIndexes = IntStream.range(0, keys.size())
+                .filter(_ -> random.nextBoolean())
+                .toArray();
+        boolean splitsAll = random.nextBoolean();
         Map<Integer, List<Integer>> chains = new HashMap<>();
 
         splitter.splitKeys(
-                keys.toArray(),
-                slots,
+                splitsAll ? null : keyIndexes,
+                splitsAll ? keys.size() : keyIndexes.length,
                 nextKeyIndexes,
+                slots,
                 (partition, first, count) -> assertThat(chains.put(
                                 partition,
                                 Stream.iterate(first, index -> nextKeyIndexes[index])
@@ -54,7 +58,7 @@ class KeySplitterTest {
                         .isNull());
 
         assertThat(chains)
-                .isEqualTo(IntStream.range(0, keys.size())
+                .isEqualTo((splitsAll ? IntStream.range(0, keys.size()) : IntStream.of(keyIndexes))
                         .boxed()
                         .collect(Collectors.groupingBy(
                                 index -> slots.getPartition(keys.get(index).getSlot()))));
