@@ -2,6 +2,8 @@ package io.stratagraph.bench.client;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -17,7 +19,6 @@ import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObjectAggregator;
-import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
@@ -26,10 +27,10 @@ import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.ReferenceCountUtil;
 import io.stratagraph.front.server.access.Credentials;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.runtime.NodeAddress;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,20 +41,22 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.apache.tinkerpop.gremlin.util.message.ResponseMessage;
 import org.apache.tinkerpop.gremlin.util.message.ResponseStatusCode;
-import org.apache.tinkerpop.gremlin.util.ser.GraphBinaryMessageSerializerV1;
-import org.apache.tinkerpop.gremlin.util.ser.SerializationException;
 import org.jspecify.annotations.Nullable;
 
 /** One pipelined WebSocket connection to a Gremlin server, which reconnects by itself. Confined to its event loop. */
 final class LeanConnection {
-    private static final GraphBinaryMessageSerializerV1 SERIALIZER = new GraphBinaryMessageSerializerV1();
-    private static final int INITIAL_REQUEST_BYTES = 1024;
+    private static final int INITIAL_BURST_BYTES = 8 << 10;
+
+    /** A response starts with a version byte, a null flag, the request id and the status code. */
+    private static final int REQUEST_ID_OFFSET = 2;
+
+    private static final int STATUS_CODE_OFFSET = REQUEST_ID_OFFSET + 2 * Long.BYTES;
     private static final int MAX_OPEN_REQUESTS = 8192;
     private static final int MAX_MESSAGE_BYTES = 10 << 20;
     private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
     private static final int RECONNECT_DELAY_MILLIS = 250;
 
-    private record OpenRequest(CompletableFuture<List<Object>> future, List<Object> results) {}
+    private record OpenRequest(CompletableFuture<List<Object>> future, EncodedResults results) {}
 
     private final EventLoop loop;
     private final Servers servers;
@@ -63,7 +66,8 @@ final class LeanConnection {
     /** Not null from the end of the handshake until the connection closes. */
     private @Nullable Channel channel;
 
-    private boolean hasUnflushedWrites;
+    private final ByteBuf payload = Unpooled.buffer();
+    private @Nullable ByteBuf unsentFrames;
     private boolean isClosed;
     private boolean discardsResults;
 
@@ -93,19 +97,23 @@ final class LeanConnection {
         }
         ThreadLocalRandom random = ThreadLocalRandom.current();
         UUID requestId = new UUID(random.nextLong(), random.nextLong());
-        ByteBuf payload = openChannel.alloc().buffer(INITIAL_REQUEST_BYTES);
-        template.writeRequest(payload, requestId, arguments);
-        OpenRequest request = new OpenRequest(new CompletableFuture<>(), new ArrayList<>());
+        template.writeRequest(payload.clear(), requestId, arguments);
+        if (unsentFrames == null) {
+            unsentFrames = openChannel.alloc().ioBuffer(INITIAL_BURST_BYTES);
+        }
+        RequestFrames.appendFrame(unsentFrames, payload, random.nextInt());
+        OpenRequest request = new OpenRequest(new CompletableFuture<>(), new EncodedResults());
         openRequests.put(requestId, request);
-        openChannel.write(new BinaryWebSocketFrame(payload), openChannel.voidPromise());
-        hasUnflushedWrites = true;
         return request.future();
     }
 
     void flush() {
-        if (hasUnflushedWrites && channel != null) {
-            hasUnflushedWrites = false;
-            channel.flush();
+        ByteBuf frames = unsentFrames;
+        unsentFrames = null;
+        if (frames != null && channel != null) {
+            channel.writeAndFlush(frames, channel.voidPromise());
+        } else {
+            ReferenceCountUtil.release(frames);
         }
     }
 
@@ -188,30 +196,43 @@ final class LeanConnection {
         }
     }
 
+    /** Must be called without a channel, so that the unsent requests are dropped. */
     private void failOpenRequests(RequestFailure failure) {
+        flush();
         List<OpenRequest> lostRequests = List.copyOf(openRequests.values());
         openRequests.clear();
         lostRequests.forEach(request -> request.future().completeExceptionally(failure));
     }
 
-    private void handleResponse(ResponseMessage response) {
-        ResponseStatusCode code = response.getStatus().getCode();
+    private void handleResponse(ByteBuf message) {
+        int start = message.readerIndex();
+        if (message.getBoolean(start + REQUEST_ID_OFFSET - 1)) {
+            return;
+        }
+        UUID requestId = new UUID(
+                message.getLong(start + REQUEST_ID_OFFSET), message.getLong(start + REQUEST_ID_OFFSET + Long.BYTES));
+        ResponseStatusCode code = ResponseStatusCode.getFromValue(message.getInt(start + STATUS_CODE_OFFSET));
         OpenRequest request = code == ResponseStatusCode.PARTIAL_CONTENT
-                ? openRequests.get(response.getRequestId())
-                : openRequests.remove(response.getRequestId());
+                ? openRequests.get(requestId)
+                : openRequests.remove(requestId);
         if (request == null) {
             return;
         }
-        if (!discardsResults && response.getResult().getData() instanceof List<?> batch) {
-            batch.forEach(result -> Traversers.addExpanded(result, request.results()));
-        }
         switch (code) {
-            case PARTIAL_CONTENT -> {}
-            case SUCCESS, NO_CONTENT -> request.future().complete(request.results());
-            default ->
+            case PARTIAL_CONTENT, SUCCESS, NO_CONTENT -> {
+                if (!discardsResults) {
+                    request.results().addMessage(ByteBufUtil.getBytes(message));
+                }
+                if (code != ResponseStatusCode.PARTIAL_CONTENT) {
+                    request.future().complete(request.results());
+                }
+            }
+            default -> {
+                ResponseMessage response = EncodedResults.decodeMessage(ByteBufUtil.getBytes(message));
                 request.future()
                         .completeExceptionally(
                                 RequestFailure.fromMessage(response.getStatus().getMessage()));
+            }
         }
     }
 
@@ -225,9 +246,9 @@ final class LeanConnection {
         }
 
         @Override
-        protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) throws SerializationException {
+        protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
             if (!(frame instanceof CloseWebSocketFrame close)) {
-                handleResponse(SERIALIZER.deserializeResponse(frame.content()));
+                handleResponse(frame.content());
                 return;
             }
             channel = null;
