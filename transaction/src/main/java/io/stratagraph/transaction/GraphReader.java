@@ -18,11 +18,13 @@ import io.stratagraph.runtime.Futures;
 import io.stratagraph.transaction.read.Page;
 import io.stratagraph.transaction.read.Scan;
 import io.stratagraph.transaction.read.Snapshot;
+import io.stratagraph.transaction.search.SearchOrder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -226,10 +228,16 @@ public final class GraphReader {
 
     /** Returns all edges that have one of {@code labels}, or any label if that is empty, and match {@code filters}. */
     public CompletableFuture<Page<EdgeRecord>> scanEdges(List<String> labels, List<PropertyFilter> filters) {
+        registerEdgeSearch(labels, filters);
+        return scanEdgesWithoutGuard(labels, filters);
+    }
+
+    /** Like {@link #scanEdges}, for a caller that decides whether to {@link #registerEdgeSearch}. */
+    public CompletableFuture<Page<EdgeRecord>> scanEdgesWithoutGuard(
+            List<String> labels, List<PropertyFilter> filters) {
         if (state == null) {
             return Scan.scanEdges(snapshot, labels, filters);
         }
-        registerEdgeSearch(labels, filters);
         AdjacencyQuery query = new AdjacencyQuery(
                 Direction.OUT, labels, null, filters, null, AdjacencyQuery.NO_LIMIT, AdjacencyQuery.Output.EDGES, null);
         return new EdgeOverlay(state)
@@ -259,7 +267,28 @@ public final class GraphReader {
      * @param isLimited whether the caller needs only a prefix of the results
      */
     public @Nullable VertexSearch planOrderedSearch(VertexQuery query, PropertyOrder order, boolean isLimited) {
-        return finder.planSearch(query, order, isLimited);
+        return finder.planAccessPath(query, new SearchOrder(order, false), isLimited);
+    }
+
+    /** Like the other overload for a prefix of the results, but returns null too if one of {@code disjunctions} promises fewer candidates. */
+    public @Nullable VertexSearch planOrderedSearch(
+            VertexQuery query, SearchOrder order, List<Disjunction> disjunctions) {
+        boolean prefersUnion = !disjunctions.isEmpty()
+                && planSearch(query, disjunctions).getCostRank()
+                        < planSearch(query).getCostRank();
+        return prefersUnion ? null : finder.planAccessPath(query, order, true);
+    }
+
+    /** Returns a superset of the ids of the matches of {@code search}, which must {@linkplain VertexSearch#usesClaims use claims}. */
+    public CompletableFuture<Set<ElementId>> findOwnerIds(VertexSearch search) {
+        return finder.findOwnerIds(search);
+    }
+
+    /** Returns whether there are {@code labels}, and storage keeps the edges of each sorted by {@code key}. */
+    public boolean hasEdgeOrder(List<String> labels, String key) {
+        return !labels.isEmpty()
+                && labels.stream()
+                        .allMatch(label -> snapshot.getSchema().edgeOrders().contains(new EdgeOrder(label, key)));
     }
 
     /** Plans {@code g.call('search', parameters)}, whose results are whole records. */
@@ -307,11 +336,7 @@ public final class GraphReader {
         if (order == null || query.limit() <= MAX_STORAGE_SORT_LIMIT) {
             return query;
         }
-        boolean isStoredInOrder = !query.labels().isEmpty()
-                && query.labels().stream()
-                        .allMatch(
-                                label -> snapshot.getSchema().edgeOrders().contains(new EdgeOrder(label, order.key())));
-        return isStoredInOrder
+        return hasEdgeOrder(query.labels(), order.key())
                 ? query
                 : new AdjacencyQuery(
                         query.direction(),

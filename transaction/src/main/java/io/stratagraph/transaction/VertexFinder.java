@@ -19,11 +19,11 @@ import io.stratagraph.transaction.read.Scan;
 import io.stratagraph.transaction.read.Snapshot;
 import io.stratagraph.transaction.search.IndexClient;
 import io.stratagraph.transaction.search.SearchCursor;
+import io.stratagraph.transaction.search.SearchOrder;
 import io.stratagraph.transaction.search.SearchPlan;
 import io.stratagraph.transaction.search.SearchPlanner;
 import io.stratagraph.transaction.search.TermSearchPlanner;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,6 +31,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -76,8 +78,15 @@ final class VertexFinder {
         return new VertexFinder(indexClient, snapshot, state, false, false);
     }
 
+    /** An ordered search lists no vertex later than one of its values, so a prefix of it has all matches up to a bound. */
     @Nullable
     VertexSearch planSearch(VertexQuery query, @Nullable PropertyOrder order, boolean isLimited) {
+        return planAccessPath(query, order == null ? null : new SearchOrder(order, true), isLimited);
+    }
+
+    /** Returns null if there is an {@code order}, and no index should supply it. */
+    @Nullable
+    VertexSearch planAccessPath(VertexQuery query, @Nullable SearchOrder order, boolean isLimited) {
         if (query.labels().size() > 1 && order == null) {
             List<VertexSearch> parts = query.labels().stream()
                     .distinct()
@@ -111,7 +120,9 @@ final class VertexFinder {
         }
         SearchPlan plan = SearchPlanner.plan(
                 snapshot.getSchema(), snapshot.getTimestamp(), label, query.filters(), order, isLimited);
-        return order == null || (plan != null && plan.isOrdered()) ? new VertexSearch(query, order, null, plan) : null;
+        return order == null || (plan != null && plan.isOrdered())
+                ? new VertexSearch(query, order == null ? null : order.property(), null, plan)
+                : null;
     }
 
     /** Plans a search for at least the matches of {@code query} that meet all {@code disjunctions}. */
@@ -183,7 +194,7 @@ final class VertexFinder {
                                         removeNulls(changed).stream()
                                                 .filter(search::accepts)
                                                 .toList(),
-                                        createComparator(search.order)));
+                                        search.createComparator()));
     }
 
     private CompletableFuture<Void> compareWrittenVertices(
@@ -306,14 +317,26 @@ final class VertexFinder {
                 (ids, verification, readsAll) -> readsAll
                         ? source.readVertices(ids, verification)
                         : source.readLeadingVertices(ids, verification));
-        return readIndexPage(cursor, Math.clamp(expectedCount, 1, MAX_PAGE_SIZE));
+        return readIndexPage(cursor, expectedCount, search.pageSizes);
     }
 
-    private static CompletableFuture<Page<VertexRecord>> readIndexPage(SearchCursor cursor, int pageSize) {
+    private static CompletableFuture<Page<VertexRecord>> readIndexPage(
+            SearchCursor cursor, int expectedCount, IntUnaryOperator pageSizes) {
+        int pageSize = Math.clamp(expectedCount, 1, MAX_PAGE_SIZE);
         return cursor.next(pageSize)
                 .thenApply(vertices -> vertices.isEmpty() || cursor.isExhausted()
                         ? Page.ofLast(vertices)
-                        : new Page<>(vertices, () -> readIndexPage(cursor, Math.min(2 * pageSize, MAX_PAGE_SIZE))));
+                        : new Page<>(vertices, () -> readIndexPage(cursor, pageSizes.applyAsInt(pageSize), pageSizes)));
+    }
+
+    /** Returns a superset of the ids of the matches of {@code search}, which uses claims. A read-only transaction reads no vertex for it. */
+    CompletableFuture<Set<ElementId>> findOwnerIds(VertexSearch search) {
+        return state == null
+                ? snapshot.readClaims(Objects.requireNonNull(search.claims)).thenApply(VertexFinder::decodeOwners)
+                : findVertices(search, 1)
+                        .thenApply(page -> page.items().stream()
+                                .map(VertexRecord::id)
+                                .collect(Collectors.toCollection(LinkedHashSet::new)));
     }
 
     private static List<VertexRecord> applyWrites(
@@ -328,10 +351,6 @@ final class VertexFinder {
             }
         }
         return visible;
-    }
-
-    private static @Nullable Comparator<VertexRecord> createComparator(@Nullable PropertyOrder order) {
-        return order == null ? null : order.createVertexComparator();
     }
 
     private static Set<ElementId> decodeOwners(List<byte[]> owners) {

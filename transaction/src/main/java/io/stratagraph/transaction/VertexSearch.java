@@ -5,9 +5,13 @@ import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.transaction.search.SearchOrder;
 import io.stratagraph.transaction.search.SearchPlan;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +28,9 @@ public final class VertexSearch {
 
     /** One search per label or alternative, if there are several and none needs a scan; otherwise empty. */
     final List<VertexSearch> parts;
+
+    /** Maps the size of a page from an index to that of the next. */
+    IntUnaryOperator pageSizes = size -> 2 * size;
 
     VertexSearch(
             VertexQuery query,
@@ -55,6 +62,26 @@ public final class VertexSearch {
                 .anyMatch(predicate -> predicate.operator() == Operator.WITHIN);
         boolean hasCondition = !query.labels().isEmpty() || !query.filters().isEmpty();
         return listsValues || (hasCondition && !hasHit.getAsBoolean());
+    }
+
+    /** Makes each further page from an index have about as many results as {@code sizes} returns at that time. */
+    public void setPageSizes(IntSupplier sizes) {
+        pageSizes = _ -> sizes.getAsInt();
+    }
+
+    /** Returns the order of the results, or null without one. */
+    public @Nullable SearchOrder findOrder() {
+        return indexPlan == null ? null : indexPlan.getOrder();
+    }
+
+    @Nullable
+    Comparator<VertexRecord> createComparator() {
+        SearchOrder searchOrder = findOrder();
+        return searchOrder == null ? null : searchOrder.createVertexComparator();
+    }
+
+    public VertexQuery getQuery() {
+        return query;
     }
 
     public boolean usesClaims() {

@@ -43,6 +43,10 @@ final class ElementSteps {
     static Operator filterElements(Scope scope, Has node, TraverserBatch window) {
         QueryContext context = scope.context;
         ElementFilter filter = node.filter();
+        if (filter.needsRecord() && hasRecords(window, filter.getTestedKeys().keys())) {
+            return Operator.emitBatch(window.retainRows(
+                    index -> filter.testVertex(Objects.requireNonNull(findRecord(window, index, List.of())))));
+        }
         List<ElementId> allIds = filter.testsIds() ? null : window.findVertexIds();
         List<ElementId> ids = allIds == null ? new ArrayList<>() : allIds;
         TraverserBatch candidates = allIds != null
@@ -90,6 +94,19 @@ final class ElementSteps {
                         return record != null && filter.testKeys(record);
                     });
                 });
+    }
+
+    private static boolean hasRecords(TraverserBatch window, @Nullable List<String> keys) {
+        for (int index = 0; index < window.size(); index++) {
+            if (findRecord(window, index, keys) == null) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static @Nullable VertexRecord findRecord(TraverserBatch window, int index, @Nullable List<String> keys) {
+        return window.getValue(index) instanceof VertexValue vertex ? vertex.findRecord(keys) : null;
     }
 
     static Operator loadVertices(QueryContext context, Load node, TraverserBatch window) {

@@ -123,11 +123,12 @@ final class ExpandStep implements WindowOperator.Step {
             });
         }
         return new PageOperator(
-                scope,
-                window,
-                lists,
-                itemCount -> maxWindowSize = Math.clamp(
-                        (long) window.size() * TARGET_ITEM_COUNT / (itemCount + 1), MIN_WINDOW_SIZE, MAX_WINDOW_SIZE));
+                scope, window, lists, itemCount -> maxWindowSize = chooseWindowSize(window.size(), itemCount));
+    }
+
+    /** Returns the largest window after one of {@code rowCount} rows whose lists had about {@code itemCount} items. */
+    static int chooseWindowSize(int rowCount, long itemCount) {
+        return Math.clamp((long) rowCount * TARGET_ITEM_COUNT / (itemCount + 1), MIN_WINDOW_SIZE, MAX_WINDOW_SIZE);
     }
 
     private Operator countEdges(TraverserBatch window, List<ElementId> ids) {

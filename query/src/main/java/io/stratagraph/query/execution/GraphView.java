@@ -212,8 +212,7 @@ final class GraphView {
                 checkNotRemoved(vertex);
                 searchResults
                         .keySet()
-                        .removeIf(search -> search.order() != null
-                                || !search.disjunctions().isEmpty()
+                        .removeIf(search -> !search.disjunctions().isEmpty()
                                 || search.filter().getTestedKeys().includesKey(key));
                 transaction.setProperty(
                         vertex.getId(), key, value == null ? List.of() : List.of(PropertyValue.of(value)));

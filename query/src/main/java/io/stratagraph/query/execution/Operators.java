@@ -4,12 +4,14 @@ import io.stratagraph.query.execution.batch.TraverserBatch;
 import io.stratagraph.query.plan.PlanNode;
 import io.stratagraph.query.plan.PlanNode.Apply;
 import io.stratagraph.query.plan.PlanNode.Branch;
+import io.stratagraph.query.plan.PlanNode.ChooseByEdgeOrder;
 import io.stratagraph.query.plan.PlanNode.Combine;
 import io.stratagraph.query.plan.PlanNode.Dedup;
 import io.stratagraph.query.plan.PlanNode.Detach;
 import io.stratagraph.query.plan.PlanNode.Discard;
 import io.stratagraph.query.plan.PlanNode.DropDominated;
 import io.stratagraph.query.plan.PlanNode.EdgeLookup;
+import io.stratagraph.query.plan.PlanNode.EdgeScan;
 import io.stratagraph.query.plan.PlanNode.Exists;
 import io.stratagraph.query.plan.PlanNode.Expand;
 import io.stratagraph.query.plan.PlanNode.ExpandDistinct;
@@ -21,6 +23,7 @@ import io.stratagraph.query.plan.PlanNode.Load;
 import io.stratagraph.query.plan.PlanNode.Lookup;
 import io.stratagraph.query.plan.PlanNode.MapPath;
 import io.stratagraph.query.plan.PlanNode.MergeRows;
+import io.stratagraph.query.plan.PlanNode.OrderedRead;
 import io.stratagraph.query.plan.PlanNode.Range;
 import io.stratagraph.query.plan.PlanNode.ReadProperties;
 import io.stratagraph.query.plan.PlanNode.Reduce;
@@ -39,6 +42,7 @@ import io.stratagraph.query.plan.PlanNode.UpdateSack;
 import io.stratagraph.query.plan.PlanNode.Where;
 import io.stratagraph.query.plan.PlanNode.Write;
 import io.stratagraph.query.plan.Plans;
+import io.stratagraph.transaction.GraphReader;
 import java.util.List;
 
 /** Creates the operators of a plan. */
@@ -76,7 +80,9 @@ final class Operators {
                     && plan.get(index - 1) instanceof Dedup dedup
                     && dedup.children().isEmpty()
                     && scope.isRoot();
-            operator = plan.get(index) instanceof Expand expand && hasDistinctInput
+            operator = plan.get(index) instanceof Expand expand
+                            && hasDistinctInput
+                            && expand.endConditions().isEmpty()
                     ? new WindowOperator(scope, input, new ExpandStep(scope, expand, true))
                     : createOperator(scope, plan.get(index), input);
             PlanNode retest = scope.isInterleaved ? Plans.createRetest(plan.get(index)) : null;
@@ -92,7 +98,13 @@ final class Operators {
 
     static Operator createOperator(Scope scope, PlanNode node, Operator input) {
         return switch (node) {
-            case Expand expand -> new WindowOperator(scope, input, new ExpandStep(scope, expand, false));
+            case Expand expand ->
+                new WindowOperator(
+                        scope,
+                        input,
+                        PairSeekStep.canSeek(scope, expand)
+                                ? new PairSeekStep(scope, expand)
+                                : new ExpandStep(scope, expand, false));
             case ExpandDistinct expand -> new WindowOperator(scope, input, new DistinctExpandStep(scope, expand));
             case DropDominated filter -> new DominanceOperator(scope, filter, input);
             case Has has -> {
@@ -130,7 +142,22 @@ final class Operators {
             case GroupBy group -> new GroupOperator(scope, group, input);
             case Load load ->
                 createRecordReader(scope, input, window -> ElementSteps.loadVertices(scope.context, load, window));
-            case Search search -> new WindowOperator(scope, input, new SearchStep(scope, search));
+            case Search search ->
+                new WindowOperator(
+                        scope,
+                        input,
+                        search.correlations().isEmpty()
+                                ? new SearchStep(scope, search)
+                                : new CorrelatedSearchStep(scope, search));
+            case OrderedRead read -> new WindowOperator(scope, input, new OrderedReadStep(scope, read));
+            case EdgeScan scan -> EdgeScanner.createOperator(scope, scan, input);
+            case ChooseByEdgeOrder choice -> {
+                GraphReader reader = scope.context.transaction.getReader();
+                // Snapshot isolation has its own rule for which summaries it validates.
+                boolean isOrdered =
+                        reader.hasEdgeOrder(choice.labels(), choice.key()) && !reader.hasSnapshotIsolation();
+                yield createPipeline(scope, isOrdered ? choice.ordered() : choice.unordered(), input);
+            }
             case EdgeLookup lookup ->
                 new WindowOperator(scope, input, window -> ElementSteps.lookUpEdges(scope, lookup, window));
             case Repeat loop -> RepeatOperator.createOperator(scope, loop, input);

@@ -3,6 +3,8 @@ package io.stratagraph.query.execution;
 import io.stratagraph.query.execution.batch.TraverserBatch;
 import io.stratagraph.query.plan.PlanNode;
 import io.stratagraph.query.plan.PlanNode.Discard;
+import io.stratagraph.query.plan.PlanNode.OrderedRead;
+import io.stratagraph.query.plan.PlanNode.Search;
 import io.stratagraph.query.plan.PlanPrinter;
 import io.stratagraph.query.plan.value.Bulks;
 import io.stratagraph.runtime.EventLoop;
@@ -97,6 +99,8 @@ final class PlanReports {
     }
 
     private static PlanPrinter createPrinter(QueryContext context) {
-        return new PlanPrinter(search -> new SearchStep(new Scope(context), search).describeAccessPath());
+        return new PlanPrinter(node -> node instanceof OrderedRead read
+                ? new OrderedReadStep(new Scope(context), read).describeAccessPath()
+                : new SearchStep(new Scope(context), (Search) node).describeAccessPath());
     }
 }

@@ -40,7 +40,9 @@ final class ReadAhead {
         for (PlanNode node : plan) {
             if (node instanceof Lookup lookup && lookup.ids().size() == 1) {
                 vertex = lookup.ids().getFirst();
-            } else if (node instanceof Expand expand && expand.bound() == null) {
+            } else if (node instanceof Expand expand
+                    && expand.bound() == null
+                    && expand.endConditions().isEmpty()) {
                 for (int index = 0; index < expand.queries().size(); index++) {
                     adjacency.readAhead(vertex, expand.queries().get(index));
                 }

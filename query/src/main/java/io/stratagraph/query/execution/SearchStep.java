@@ -1,7 +1,6 @@
 package io.stratagraph.query.execution;
 
 import io.stratagraph.model.graph.VertexRecord;
-import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.query.execution.batch.TraverserBatch;
 import io.stratagraph.query.plan.KeyDemand;
@@ -15,7 +14,6 @@ import io.stratagraph.transaction.read.Page;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** {@code V()} with a filter: runs one search per row through a claim, an index or a scan. */
 final class SearchStep implements WindowOperator.Step {
@@ -30,13 +28,16 @@ final class SearchStep implements WindowOperator.Step {
     private final boolean keepsRecords;
 
     SearchStep(Scope scope, Search node) {
+        this(scope, node, KeyDemand.NONE);
+    }
+
+    /** The records that this step reads have at least {@code requiredKeys}. */
+    SearchStep(Scope scope, Search node, KeyDemand requiredKeys) {
         this.scope = scope;
         this.node = node;
         this.reader = scope.context.transaction.getReader();
-        KeyDemand keys = ElementSteps.getKeysToRead(scope.context, node.filter(), node.keys());
-        if (node.order() != null) {
-            keys = keys.addDemand(new KeyDemand(true, List.of(node.order().key())));
-        }
+        KeyDemand keys = ElementSteps.getKeysToRead(scope.context, node.filter(), node.keys())
+                .addDemand(requiredKeys);
         this.keepsRecords = keys.needsRecord();
         this.query = new VertexQuery(node.filter().labels(), node.filter().filters(), true, keys.keys());
     }
@@ -48,53 +49,60 @@ final class SearchStep implements WindowOperator.Step {
 
     @Override
     public Operator openWindow(TraverserBatch window) {
-        return Operator.defer(demand -> {
-            CompletableFuture<Page<Object>> firstPage = scope.context.graph.searchOnce(
-                    node, () -> findVertices(demand.getRowCount(window.getInvocation(0))));
-            return new PageOperator(scope, window, firstPage.thenApply(List::of), _ -> {});
-        });
+        return Operator.defer(demand -> new PageOperator(
+                scope,
+                window,
+                findVertices(demand.getRowCount(window.getInvocation(0))).thenApply(List::of),
+                _ -> {}));
+    }
+
+    VertexQuery getQuery() {
+        return query;
+    }
+
+    VertexSearch planSearch() {
+        return reader.planSearch(query, node.disjunctions());
     }
 
     /** Names the claim, index or scan that the search uses. */
     String describeAccessPath() {
-        VertexSearch ordered = planOrderedSearch();
-        return (ordered == null ? reader.planSearch(query, node.disjunctions()) : ordered).getDescription();
+        return (node.correlations().isEmpty()
+                        ? planSearch()
+                        : new CorrelatedSearchStep(scope, node).planTypicalSearch())
+                .getDescription();
     }
 
-    private @Nullable VertexSearch planOrderedSearch() {
-        return node.order() == null ? null : reader.planOrderedSearch(query, node.order(), true);
+    /** Returns the matches for a consumer that needs about {@code rowCount} rows. */
+    CompletableFuture<Page<Object>> findVertices(long rowCount) {
+        return scope.context.graph.searchOnce(node, () -> runSearch(planSearch(), rowCount));
     }
 
-    private CompletableFuture<Page<Object>> findVertices(long rowCount) {
-        VertexSearch ordered = planOrderedSearch();
-        if (node.order() != null && ordered == null) {
-            return startSearch(reader.planSearch(query, node.disjunctions()), DEFAULT_PAGE_SIZE, PlanNode.UNBOUNDED);
-        }
+    /** Like {@link #findVertices} for {@code search}, which may be narrower than the node's. */
+    CompletableFuture<Page<Object>> runSearch(VertexSearch search, long rowCount) {
         long pageSize = node.limit() != PlanNode.UNBOUNDED
                 ? node.limit()
                 : rowCount == PlanNode.UNBOUNDED ? DEFAULT_PAGE_SIZE : Math.max(rowCount, MIN_PAGE_SIZE);
-        return startSearch(
-                ordered == null ? reader.planSearch(query, node.disjunctions()) : ordered, pageSize, node.limit());
+        return findRecords(search, pageSize).thenApply(page -> convertPage(page, node.limit()));
     }
 
-    private CompletableFuture<Page<Object>> startSearch(VertexSearch search, long pageSize, long limit) {
+    /** Returns the results of {@code search}, before the residual. */
+    CompletableFuture<Page<VertexRecord>> findRecords(VertexSearch search, long pageSize) {
         int expectedCount = Math.clamp(pageSize, 1, Integer.MAX_VALUE);
         GraphTransaction transaction = scope.context.transaction;
-        CompletableFuture<Page<VertexRecord>> firstPage = transaction.isReadOnly() || scope.context.isMutating()
+        return transaction.isReadOnly() || scope.context.isMutating()
                 ? reader.findVertices(search, expectedCount)
                 : transaction
                         .getPrefetchReader()
                         .findVertices(search, expectedCount)
                         .thenApply(page -> registerHits(search, page, false));
-        return firstPage.thenApply(page -> convertPage(page, limit));
     }
 
     /** Registers the reads of a request of {@code g.tx()} that does not write. Only some of its searches need a guard. */
     private Page<VertexRecord> registerHits(VertexSearch search, Page<VertexRecord> page, boolean hasEarlierHit) {
         // The transaction has cached the hits, so this only adds their read conditions.
-        reader.readVertices(page.items().stream().map(VertexRecord::id).toList(), query);
+        reader.readVertices(page.items().stream().map(VertexRecord::id).toList(), search.getQuery());
         boolean hasHit = hasEarlierHit || !page.items().isEmpty();
-        if (!hasEarlierHit && VertexSearch.mayPrecedeCreation(query, () -> hasHit || page.hasNext())) {
+        if (!hasEarlierHit && VertexSearch.mayPrecedeCreation(search.getQuery(), () -> hasHit || page.hasNext())) {
             reader.registerVertexSearch(search);
         }
         return new Page<>(
@@ -104,26 +112,28 @@ final class SearchStep implements WindowOperator.Step {
 
     /** Applies the residual, and ends the search after the page that holds match number {@code limit}. */
     private Page<Object> convertPage(Page<VertexRecord> page, long limit) {
-        List<Object> vertices = new ArrayList<>(page.items().size());
-        PropertyOrder order = node.order();
-        int matchCount = 0;
         scope.context.graph.getRecordCache().startRead();
-        for (VertexRecord record : page.items()) {
+        List<Object> vertices = convertRecords(page.items());
+        long remainingLimit = limit - vertices.size();
+        return new Page<>(
+                vertices,
+                page.hasNext() && remainingLimit > 0
+                        ? () -> page.readNext().thenApply(next -> convertPage(next, remainingLimit))
+                        : null);
+    }
+
+    /** Returns the vertices of those {@code records} that pass the residual. They count toward the record cache's current read. */
+    List<Object> convertRecords(List<VertexRecord> records) {
+        List<Object> vertices = new ArrayList<>(records.size());
+        for (VertexRecord record : records) {
             VertexValue vertex = new VertexValue(record.id());
             if (node.filter().testKeys(record) && node.filter().testId(vertex)) {
                 if (keepsRecords) {
                     scope.context.graph.getRecordCache().addRecord(vertex, record, query.propertyKeys());
                 }
                 vertices.add(vertex);
-                // An index may list a vertex with several values before its position in the sort.
-                matchCount += order == null || record.getValues(order.key()).size() <= 1 ? 1 : 0;
             }
         }
-        long remainingLimit = limit - matchCount;
-        return new Page<>(
-                vertices,
-                page.hasNext() && remainingLimit > 0
-                        ? () -> page.readNext().thenApply(next -> convertPage(next, remainingLimit))
-                        : null);
+        return vertices;
     }
 }

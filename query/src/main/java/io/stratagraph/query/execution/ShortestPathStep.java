@@ -1,9 +1,12 @@
 package io.stratagraph.query.execution;
 
+import io.stratagraph.model.ElementId;
 import io.stratagraph.query.execution.batch.PathNode;
 import io.stratagraph.query.execution.batch.Row;
 import io.stratagraph.query.execution.batch.TraverserBatch;
 import io.stratagraph.query.plan.PlanNode;
+import io.stratagraph.query.plan.PlanNode.Has;
+import io.stratagraph.query.plan.PlanNode.Search;
 import io.stratagraph.query.plan.PlanNode.ShortestPath;
 import io.stratagraph.query.plan.value.Values;
 import io.stratagraph.query.plan.value.VertexValue;
@@ -12,6 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,12 +26,17 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: every path has more than {@code forward.depth + backward.depth} hops. A path with one hop more is
  * therefore a shortest one. A path that joins two incomplete levels has two more, and is a shortest one as soon as either
  * level is complete.
+ *
+ * <p>Until all targets are known, only the forward side runs, and it tests each vertex that it reaches. An index lists the targets at the
+ * same pace, so many targets are found by the test, and few from both ends.
  */
 final class ShortestPathStep implements WindowOperator.Step {
     private static final int VISIT_BYTES = 512;
 
     /** Reading the edges of one more vertex costs about as much as this many edges. */
     private static final int EDGES_PER_LIST = 32;
+
+    private static final int MAX_TARGET_COUNT = 65_536;
 
     private final Scope scope;
     private final ShortestPath node;
@@ -42,22 +52,31 @@ final class ShortestPathStep implements WindowOperator.Step {
         /** The vertices that the next level starts from. */
         ArrayDeque<TraverserBatch> frontier = new ArrayDeque<>();
 
-        int frontierSize = 1;
+        int frontierSize;
 
         /** The number of complete levels. */
         int depth;
 
         /** The estimated cost of the current or next level, which grows with the edges that it has returned. */
-        long levelCost = EDGES_PER_LIST;
+        long levelCost;
 
         @Nullable
         Operator level;
 
-        Side(List<PlanNode> hop, VertexValue origin) {
+        Side(List<PlanNode> hop) {
             this.hop = hop;
+        }
+
+        void addOrigin(VertexValue origin) {
             PathNode path = PathNode.EMPTY_FULL.moveTo(origin);
             visits.put(origin, new Visit(path, 0));
-            frontier.add(TraverserBatch.of(new Row(origin, 0, 1, path, null)));
+            TraverserBatch.of(new Row(origin, 0, 1, path, null)).appendTo(frontier, 0);
+            frontierSize++;
+            levelCost += EDGES_PER_LIST;
+        }
+
+        boolean hasEnded() {
+            return level == null && frontierSize == 0;
         }
 
         /** Returns the next arrivals, an empty batch at the end of a level, or null to suspend. */
@@ -95,17 +114,24 @@ final class ShortestPathStep implements WindowOperator.Step {
     @Override
     public Operator openWindow(TraverserBatch window) {
         VertexValue source = Values.castValue(window.getValue(0), VertexValue.class, "A step to adjacent elements");
-        if (!node.allowsCycle() && source.getId().equals(node.target())) {
-            return _ -> Operator.END;
-        }
+
         return Operator.emitOnce(new PathSearch(window, source));
     }
 
     private final class PathSearch implements Operator.BatchTask {
         private final TraverserBatch input;
         private final Scope searchScope = scope.openChild(1);
-        private final Side forward;
-        private final Side backward = new Side(node.backwardHop(), new VertexValue(node.target()));
+        private final VertexValue source;
+        private final Side forward = new Side(node.forwardHop());
+        private final Side backward = new Side(node.backwardHop());
+
+        /** Lists the targets that are not yet origins of {@code backward}; null if nothing lists them. */
+        private @Nullable Operator targets;
+
+        private boolean knowsTargets;
+
+        /** Passes those of the last arrivals that are targets. */
+        private @Nullable Operator targetTest;
 
         /** The elements of the shortest path so far; empty without one. */
         private List<@Nullable Object> bestPath = List.of();
@@ -114,20 +140,82 @@ final class ShortestPathStep implements WindowOperator.Step {
 
         PathSearch(TraverserBatch input, VertexValue source) {
             this.input = input;
-            this.forward = new Side(node.forwardHop(), source);
+            this.source = source;
+            forward.addOrigin(source);
+            Set<Object> ids = node.target().findExactIds();
+            knowsTargets = ids != null;
+            if (ids != null) {
+                ids.forEach(id -> addTarget(new VertexValue(Objects.requireNonNull(ElementId.tryConvert(id)))));
+            } else {
+                Search search = Search.ALL.withFilter(node.target());
+                boolean hasIndex =
+                        !new SearchStep(searchScope, search).planSearch().isScan();
+                targets = hasIndex
+                        ? Operators.createOperator(
+                                searchScope,
+                                search,
+                                Operator.emitBatch(TraverserBatch.of(scope.context.createStartRow())))
+                        : null;
+            }
+        }
+
+        private void addTarget(VertexValue target) {
+            if (node.allowsCycle() || !target.equals(source)) {
+                searchScope.changeMemory(VISIT_BYTES);
+                backward.addOrigin(target);
+            }
+        }
+
+        /** Advances until a target is reached, none can be, or all are known. Returns false if the query must suspend. */
+        private boolean searchForward() {
+            while (!knowsTargets
+                    && bestPath.isEmpty()
+                    && (targetTest != null || (forward.depth < node.maxHopCount() && !forward.hasEnded()))) {
+                boolean listsTargets = targetTest == null
+                        && targets != null
+                        && backward.frontierSize < Math.min(forward.visits.size(), MAX_TARGET_COUNT);
+                TraverserBatch rows = targetTest != null
+                        ? targetTest.poll(_ -> 1)
+                        : listsTargets ? Objects.requireNonNull(targets).poll(_ -> 1) : forward.pollLevel(searchScope);
+                if (rows == null) {
+                    return false;
+                }
+                if (targetTest != null) {
+                    targetTest = null;
+                    bestPath = rows.isEmpty()
+                            ? bestPath
+                            : Objects.requireNonNull(rows.getPath(0)).getValues();
+                } else if (listsTargets) {
+                    knowsTargets = rows.isEmpty();
+                    IntStream.range(0, rows.size())
+                            .forEach(index -> addTarget((VertexValue) Objects.requireNonNull(rows.getValue(index))));
+                } else {
+                    TraverserBatch arrivals = rows.retainRows(index -> addVisit(forward, rows, index)
+                            || (node.allowsCycle() && source.equals(rows.getValue(index))));
+                    targetTest = arrivals.isEmpty()
+                            ? null
+                            : Operators.createOperator(
+                                    searchScope, new Has(node.target()), Operator.emitBatch(arrivals));
+                }
+            }
+            return true;
         }
 
         @Override
         public @Nullable TraverserBatch pollBatch() {
-            while (forward.depth + backward.depth < Math.min(bestHopCount - 1, node.maxHopCount())) {
+            if (!searchForward()) {
+                return null;
+            }
+            while (knowsTargets
+                    && !forward.hasEnded()
+                    && !backward.hasEnded()
+                    && forward.depth + backward.depth < Math.min(bestHopCount - 1, node.maxHopCount())) {
                 Side side = forward.levelCost <= backward.levelCost ? forward : backward;
                 TraverserBatch rows = side.pollLevel(searchScope);
                 if (rows == null) {
                     return null;
                 }
-                if (rows.isEmpty() && side.frontierSize == 0) {
-                    break;
-                }
+
                 for (int index = 0; index < rows.size(); index++) {
                     visitVertex(side, rows, index);
                 }
@@ -137,18 +225,30 @@ final class ShortestPathStep implements WindowOperator.Step {
         }
 
         private void visitVertex(Side side, TraverserBatch rows, int index) {
-            Object vertex = rows.getValue(index);
-            Visit visit = new Visit(Objects.requireNonNull(rows.getPath(index)), side.depth + 1);
+
             boolean isForward = side.equals(forward);
-            Visit opposite = (isForward ? backward : forward).visits.get(vertex);
+            Visit opposite = (isForward ? backward : forward).visits.get(rows.getValue(index));
             if (opposite != null) {
+                Visit visit = new Visit(Objects.requireNonNull(rows.getPath(index)), side.depth + 1);
                 joinPaths(isForward ? visit : opposite, isForward ? opposite : visit);
             }
-            if (bestPath.isEmpty() && side.visits.putIfAbsent(vertex, visit) == null) {
+            if (bestPath.isEmpty()) {
+                addVisit(side, rows, index);
+            }
+        }
+
+        /** Returns whether this is the first arrival of {@code side} at the vertex. */
+        private boolean addVisit(Side side, TraverserBatch rows, int index) {
+            boolean isFirst = side.visits.putIfAbsent(
+                            rows.getValue(index),
+                            new Visit(Objects.requireNonNull(rows.getPath(index)), side.depth + 1))
+                    == null;
+            if (isFirst) {
                 searchScope.changeMemory(VISIT_BYTES);
                 rows.appendTo(side.frontier, index);
                 side.frontierSize++;
             }
+            return isFirst;
         }
 
         /** Records the path through the vertex of both visits, if it is the shortest so far. */

@@ -110,7 +110,7 @@ public record ElementFilter(
     }
 
     /** Evaluates everything on {@code vertex}. */
-    boolean testVertex(VertexRecord vertex) {
+    public boolean testVertex(VertexRecord vertex) {
         return (labels.isEmpty() || labels.contains(vertex.label()))
                 && filters.stream().allMatch(filter -> filter.test(vertex))
                 && testKeys(vertex)

@@ -4,7 +4,7 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.Disjunction;
-import io.stratagraph.model.query.PropertyOrder;
+import io.stratagraph.model.query.Operator;
 import io.stratagraph.query.language.TieBreaker;
 import io.stratagraph.query.plan.value.Combiner;
 import io.stratagraph.query.plan.value.PropertyView;
@@ -58,17 +58,91 @@ public sealed interface PlanNode {
     /**
      * {@code V()} with a filter.
      *
-     * @param order that of the sort that follows, if an index may supply it
-     * @param limit how many vertices the later steps use at most, after any sort
+     * @param limit how many vertices the later steps use at most
      * @param disjunctions what the residual and later filters require, which indexes may serve
+     * @param correlations comparisons with values of the input row, which later filters make and indexes may serve
      */
     record Search(
             ElementFilter filter,
             KeyDemand keys,
-            @Nullable PropertyOrder order,
             long limit,
-            List<Disjunction> disjunctions)
-            implements PlanNode {}
+            List<Disjunction> disjunctions,
+            List<Correlation> correlations)
+            implements PlanNode {
+        public static final Search ALL = new Search(ElementFilter.ALL, KeyDemand.NONE, UNBOUNDED, List.of(), List.of());
+
+        public Search withFilter(ElementFilter newFilter) {
+            return new Search(newFilter, keys, limit, disjunctions, correlations);
+        }
+
+        public Search withKeys(KeyDemand newKeys) {
+            return new Search(filter, newKeys, limit, disjunctions, correlations);
+        }
+
+        public Search withCorrelations(List<Correlation> newCorrelations) {
+            return new Search(filter, keys, limit, disjunctions, newCorrelations);
+        }
+
+        @Override
+        public List<List<PlanNode>> children() {
+            return correlations.isEmpty()
+                    ? List.of()
+                    : correlations.stream().map(Correlation::operand).toList();
+        }
+    }
+
+    /**
+     * A vertex passes only if one of its values of {@code key} has the relation {@code operator} to a result of {@code operand}.
+     *
+     * @param key null for the vertex itself or its id
+     * @param operand takes the input row of the read, and has one result: a list
+     */
+    record Correlation(@Nullable String key, Operator operator, List<PlanNode> operand) {}
+
+    /**
+     * Runs {@code source}, {@code steps} and {@code sort} for each row. If an index or an edge order supplies {@code order}, it reads
+     * only as far as its results are used.
+     *
+     * @param source a {@link Search}, or an {@link Expand} to the edges of one direction
+     * @param steps have no effect, and no state that a part of the input changes
+     * @param limit how many results per row the later steps use at most
+     * @param isSortRepeated whether a later step sorts or reduces the results, which then need no order
+     */
+    record OrderedRead(
+            PlanNode source, List<PlanNode> steps, Sort sort, ReadOrder order, long limit, boolean isSortRepeated)
+            implements PlanNode {
+        @Override
+        public List<List<PlanNode>> children() {
+            return List.of(listNodes());
+        }
+
+        /** Returns the plan with the same results that reads all of {@code source}. */
+        public List<PlanNode> listNodes() {
+            List<PlanNode> nodes = new ArrayList<>(steps);
+            nodes.addFirst(source);
+            if (!isSortRepeated) {
+                nodes.add(sort);
+            }
+            return nodes;
+        }
+    }
+
+    /**
+     * {@code E()} as the first step of a query that does not write.
+     *
+     * @param filter has no residual
+     * @param isCounted whether only the number of edges is used, so that any rows with that total bulk may stand for them
+     */
+    record EdgeScan(ElementFilter filter, boolean isCounted) implements PlanNode {}
+
+    /** Runs {@code ordered} if storage keeps the edges with {@code labels} sorted by {@code key}, and else {@code unordered}. Neither has state. */
+    record ChooseByEdgeOrder(List<String> labels, String key, List<PlanNode> ordered, List<PlanNode> unordered)
+            implements PlanNode {
+        @Override
+        public List<List<PlanNode>> children() {
+            return List.of(ordered, unordered);
+        }
+    }
 
     /** {@code E(ids)}. */
     record EdgeLookup(List<Object> ids) implements PlanNode {}
@@ -80,14 +154,17 @@ public sealed interface PlanNode {
      * @param queries one per direction, and otherwise equal
      * @param includesTies whether the limit includes one spare edge, and a tie with that edge makes the read add all others
      * @param bound a comparison of an edge property with a value of the row, which storage evaluates per vertex
+     * @param endConditions if there are any, later filters pass only the edges that meet one of them
      */
     record Expand(
             List<AdjacencyQuery> queries,
             boolean includesTies,
             @Nullable Bound bound,
-            EdgeFilters laterFilters) implements PlanNode {
+            EdgeFilters laterFilters,
+            List<EndCondition> endConditions)
+            implements PlanNode {
         public Expand(List<AdjacencyQuery> queries, boolean includesTies, @Nullable Bound bound) {
-            this(queries, includesTies, bound, EdgeFilters.NONE);
+            this(queries, includesTies, bound, EdgeFilters.NONE, List.of());
         }
 
         public AdjacencyQuery getQuery() {
@@ -96,9 +173,23 @@ public sealed interface PlanNode {
 
         @Override
         public List<List<PlanNode>> children() {
-            return bound == null ? List.of() : List.of(bound.operand);
+            if (endConditions.isEmpty()) {
+                return bound == null ? List.of() : List.of(bound.operand);
+            }
+            return endConditions.stream()
+                    .map(EndCondition::operand)
+                    .filter(operand -> !operand.isEmpty())
+                    .toList();
         }
     }
+
+    /**
+     * The vertex at the other end of an edge passes {@code filter}, and is a result of {@code operand} unless that is empty.
+     *
+     * @param operand like that of a {@link Correlation}; its list has vertices or ids
+     * @param acceptsEitherEnd whether the vertex at which the edge was read may meet the condition instead
+     */
+    record EndCondition(ElementFilter filter, List<PlanNode> operand, boolean acceptsEitherEnd) {}
 
     /** The condition {@code key comparison operand} on the edges of an {@link Expand}. */
     record Bound(String key, Compare comparison, List<PlanNode> operand) {}
@@ -269,22 +360,25 @@ public sealed interface PlanNode {
     }
 
     /**
-     * Moves a vertex along one shortest path of at least one hop to {@code target}, searching from both ends.
+     * Moves a vertex along one shortest path of at least one hop to a vertex that passes {@code target}. It searches from both ends once it
+     * knows all of those.
      *
-     * @param allowsCycle whether a row that starts at {@code target} has a result
+     * @param allowsCycle whether the path may end at its first vertex
      * @param returnsPath whether the row moves to the path as one value, instead of along it
      */
     record ShortestPath(
             List<PlanNode> forwardHop,
             List<PlanNode> backwardHop,
-            ElementId target,
+            ElementFilter target,
             boolean allowsCycle,
             long maxHopCount,
             boolean returnsPath)
             implements PlanNode {
         @Override
         public List<List<PlanNode>> children() {
-            return List.of(forwardHop, backwardHop);
+            return target.needsRecord()
+                    ? List.of(forwardHop, backwardHop, List.of(new Has(target)))
+                    : List.of(forwardHop, backwardHop);
         }
     }
 

@@ -6,12 +6,14 @@ import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.query.plan.PlanNode.Bound;
 import io.stratagraph.query.plan.PlanNode.Combine;
 import io.stratagraph.query.plan.PlanNode.Compute;
+import io.stratagraph.query.plan.PlanNode.EdgeScan;
 import io.stratagraph.query.plan.PlanNode.Endpoint;
 import io.stratagraph.query.plan.PlanNode.Exists;
 import io.stratagraph.query.plan.PlanNode.Expand;
 import io.stratagraph.query.plan.PlanNode.Has;
 import io.stratagraph.query.plan.PlanNode.Label;
 import io.stratagraph.query.plan.PlanNode.Lookup;
+import io.stratagraph.query.plan.PlanNode.OrderedRead;
 import io.stratagraph.query.plan.PlanNode.Range;
 import io.stratagraph.query.plan.PlanNode.ReadProperties;
 import io.stratagraph.query.plan.PlanNode.Reduce;
@@ -23,6 +25,7 @@ import io.stratagraph.query.plan.PlanNode.Test;
 import io.stratagraph.query.plan.PlanNode.Unfold;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -30,10 +33,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes plans for {@code explain()} and {@code profile()}. The text holds no id and no property value. */
 public final class PlanPrinter {
-    private final Function<Search, String> accessPaths;
+    private final Function<PlanNode, String> accessPaths;
 
-    /** {@code accessPaths} names the claim, index or scan that a search uses. */
-    public PlanPrinter(Function<Search, String> accessPaths) {
+    /** {@code accessPaths} names the claim, index or scan that a {@link Search} or an {@link OrderedRead} uses. */
+    public PlanPrinter(Function<PlanNode, String> accessPaths) {
         this.accessPaths = accessPaths;
     }
 
@@ -89,8 +92,22 @@ public final class PlanPrinter {
             case Search search ->
                 accessPaths.apply(search) + ","
                         + describePushdown(
-                                search.filter().labels(), search.filter().filters(), search.order(), search.limit())
-                        + describeResidual(search.filter());
+                                search.filter().labels(), search.filter().filters(), null, search.limit())
+                        + describeResidual(search.filter())
+                        + search.correlations().stream()
+                                .map(correlation -> " per row " + Objects.requireNonNullElse(correlation.key(), "id")
+                                        + " " + formatName(correlation.operator()))
+                                .collect(Collectors.joining());
+            case OrderedRead read ->
+                accessPaths.apply(read) + ","
+                        + describePushdown(
+                                List.of(),
+                                List.of(),
+                                new PropertyOrder(
+                                        Objects.requireNonNullElse(read.order().key(), "id"),
+                                        read.order().descending()),
+                                read.limit());
+            case EdgeScan scan -> (scan.isCounted() ? "count," : "scan,") + describeFilter(scan.filter());
             case Expand expand -> describeExpansion(expand);
             case Has has -> describeFilter(has.filter());
             case ReadProperties read -> formatName(read.view()) + " " + read.keys();
@@ -117,6 +134,7 @@ public final class PlanPrinter {
                         : expand.getQuery().direction().name())
                 + "," + describeQuery(expand.getQuery())
                 + (expand.includesTies() ? " with ties" : "")
+                + (expand.endConditions().isEmpty() ? "" : " of known pairs")
                 + (bound == null ? "" : " per vertex " + bound.key() + " " + bound.comparison());
     }
 

@@ -4,11 +4,13 @@ import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.query.plan.PlanNode.Apply;
 import io.stratagraph.query.plan.PlanNode.Barrier;
 import io.stratagraph.query.plan.PlanNode.Branch;
+import io.stratagraph.query.plan.PlanNode.ChooseByEdgeOrder;
 import io.stratagraph.query.plan.PlanNode.Combine;
 import io.stratagraph.query.plan.PlanNode.Compute;
 import io.stratagraph.query.plan.PlanNode.Dedup;
 import io.stratagraph.query.plan.PlanNode.Discard;
 import io.stratagraph.query.plan.PlanNode.EdgeLookup;
+import io.stratagraph.query.plan.PlanNode.EdgeScan;
 import io.stratagraph.query.plan.PlanNode.Endpoint;
 import io.stratagraph.query.plan.PlanNode.Expand;
 import io.stratagraph.query.plan.PlanNode.ExpandDistinct;
@@ -22,6 +24,7 @@ import io.stratagraph.query.plan.PlanNode.Lookup;
 import io.stratagraph.query.plan.PlanNode.MergeEdge;
 import io.stratagraph.query.plan.PlanNode.MergeRows;
 import io.stratagraph.query.plan.PlanNode.MergeVertex;
+import io.stratagraph.query.plan.PlanNode.OrderedRead;
 import io.stratagraph.query.plan.PlanNode.Range;
 import io.stratagraph.query.plan.PlanNode.ReadPath;
 import io.stratagraph.query.plan.PlanNode.ReadProperties;
@@ -137,6 +140,9 @@ public final class Plans {
             case Expand _,
                     ExpandDistinct _,
                     Search _,
+                    OrderedRead _,
+                    EdgeScan _,
+                    ChooseByEdgeOrder _,
                     EdgeLookup _,
                     Unfold _,
                     Apply _,
@@ -179,10 +185,11 @@ public final class Plans {
                 && compute.name().equals("count");
     }
 
-    /** Returns whether {@code operand} starts at fixed vertices, and has the same result for all rows of a window. */
+    /** Returns whether {@code operand} starts at fixed vertices or at an ordered search, and has the same result for all rows of a window. */
     public static boolean ignoresInput(List<PlanNode> operand) {
         return !operand.isEmpty()
-                && operand.getFirst() instanceof Lookup
+                && (operand.getFirst() instanceof Lookup
+                        || (operand.getFirst() instanceof OrderedRead read && read.source() instanceof Search))
                 && !containsNode(operand, Plans::usesMoreThanValue);
     }
 

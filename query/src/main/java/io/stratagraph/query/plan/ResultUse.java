@@ -51,15 +51,18 @@ public enum ResultUse {
             }
             ResultUse childUse = switch (node) {
                 case PlanNode.Exists exists when !exists.isNegated() -> EXISTENCE;
-                // Its source was a node of this plan.
-                case PlanNode.ExpandDistinct _ -> use;
+                // Their reads were nodes of this plan.
+                case PlanNode.ExpandDistinct _, PlanNode.ChooseByEdgeOrder _ -> use;
+                case PlanNode.OrderedRead _ -> precedesCondition ? CONDITION : CLIENT;
                 default -> precedesCondition || isCondition(node) ? CONDITION : CLIENT;
             };
             // A prefetch repeats nodes that follow it.
             if (!(node instanceof PlanNode.Unbatch)) {
                 node.children().forEach(child -> collectUses(child, childUse, uses));
             }
-            precedesCondition |= Plans.containsNode(node, ResultUse::isCondition);
+            precedesCondition |= Plans.containsNode(
+                    node instanceof PlanNode.ChooseByEdgeOrder choice ? choice.unordered() : List.of(node),
+                    ResultUse::isCondition);
         }
     }
 }

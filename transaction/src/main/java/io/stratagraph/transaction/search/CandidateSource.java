@@ -1,10 +1,17 @@
 package io.stratagraph.transaction.search;
 
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.schema.IndexKeys;
 import io.stratagraph.protocol.cluster.ShardPlacement;
+import io.stratagraph.protocol.index.KeyRange;
+import io.stratagraph.protocol.index.KeyRanges;
+import io.stratagraph.protocol.index.Postings;
 import io.stratagraph.protocol.index.SearchRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>An ordered scan merges the shards, and emits a posting only while every shard that has more pages has a buffered
  * one. An unordered scan drains one shard after another, so a limit that the first shard fills costs one message.
  */
-final class CandidateSource {
+final class CandidateSource implements PostingSource {
     /** Covers the variation of a shard's share of a merged page. */
     private static final int MERGE_PAGE_SLACK = 8;
 
@@ -23,17 +30,24 @@ final class CandidateSource {
     private final List<ShardStream> streams = new ArrayList<>();
     private final @Nullable Comparator<byte[]> mergeOrder;
     private final FanOutPredictor predictor;
+    private final ShardRouter router;
+    private final long timestamp;
+    private final Order order;
     private boolean started;
 
     CandidateSource(IndexScan scan, ShardRouter router, FanOutPredictor predictor, long timestamp, Order order) {
         this.scan = scan;
         this.predictor = predictor;
+        this.router = router;
+        this.timestamp = timestamp;
+        this.order = order;
         this.mergeOrder = order == Order.NONE ? null : scan.createPostingOrder(order == Order.DESCENDING);
         List<ShardPlacement> shards = router.getShards();
         int shardCount = shards.size();
         // Equal searches start at the same shard, so that range() pages through one sequence.
         int firstShardIndex = Math.floorMod(scan.ranges().getContentHash(), shardCount);
-        List<IndexScan> parts = order == Order.NONE ? List.of(scan) : scan.splitIntoSortedParts();
+        List<IndexScan> parts =
+                order == Order.NONE ? List.of(scan) : scan.splitIntoSortedParts(order == Order.DESCENDING);
         for (int i = 0; i < shardCount; i++) {
             int shardId = shards.get((firstShardIndex + i) % shardCount).id();
             for (IndexScan part : parts) {
@@ -51,6 +65,54 @@ final class CandidateSource {
 
     IndexScan getScan() {
         return scan;
+    }
+
+    /** Starts a new sequence of the postings of the same index in {@code ranges}. */
+    CandidateSource openRanges(KeyRanges ranges, Order rangeOrder) {
+        return new CandidateSource(scan.withRanges(ranges), router, predictor, timestamp, rangeOrder);
+    }
+
+    /** Starts a new sequence of the postings that follow those of {@code key} in this ordered one. */
+    CandidateSource openAfterKey(byte[] key) {
+        boolean isDescending = order == Order.DESCENDING;
+        KeyRanges values = scan.ranges().intersect(KeyRanges.ALL_VALUES);
+        if (key[0] == IndexKeys.MULTI_VALUED) {
+            return openRanges(values, order);
+        }
+        KeyRange all = KeyRanges.ALL_VALUES.ranges().getFirst();
+        return openRanges(
+                values.intersect(KeyRanges.of(
+                        isDescending
+                                ? new KeyRange(all.from(), key)
+                                : new KeyRange(KeyRange.ofPrefix(key).to(), all.to()))),
+                order);
+    }
+
+    /** Reads until the scan has ended, or more than {@code count} postings or {@code maxByteCount} bytes are buffered. */
+    CompletableFuture<Void> bufferPostings(int count, long maxByteCount) {
+        int missingCount = count
+                + 1
+                - streams.stream().mapToInt(ShardStream::getBufferedCount).sum();
+        return missingCount <= 0 || getRemainingCount() < Integer.MAX_VALUE || getBufferedBytes() > maxByteCount
+                ? CompletableFuture.completedFuture(null)
+                : probe(Math.max(missingCount, count / 2)).thenCompose(_ -> bufferPostings(count, maxByteCount));
+    }
+
+    /** Returns the vertices of the buffered postings. */
+    Set<ElementId> collectBufferedIds() {
+        Set<ElementId> ids = new HashSet<>();
+        streams.forEach(stream -> stream.getBuffer().forEach(posting -> ids.add(Postings.getVertexId(posting))));
+        return ids;
+    }
+
+    /** Discards the buffered postings whose vertex fails {@code test}. */
+    void retainBufferedIds(Predicate<ElementId> test) {
+        streams.forEach(stream -> stream.retainPostings(posting -> test.test(Postings.getVertexId(posting))));
+    }
+
+    @Override
+    public boolean isExhausted() {
+        return getRemainingCount() == 0;
     }
 
     /** Reads one more page of every shard, to learn the size of the scan. */
@@ -75,11 +137,9 @@ final class CandidateSource {
         return streams.stream().mapToLong(ShardStream::getBufferedBytes).sum();
     }
 
-    /**
-     * Returns the next {@code count} postings, or fewer at the end or once they have {@code maxByteCount}. One call may be in
-     * progress at a time.
-     */
-    CompletableFuture<List<byte[]>> take(int count, long maxByteCount) {
+    /** Returns fewer than {@code count} postings only at the end, or once they have {@code maxByteCount}. */
+    @Override
+    public CompletableFuture<List<byte[]>> take(int count, long maxByteCount) {
         return fillPostings(new ArrayList<>(), count, maxByteCount);
     }
 

@@ -34,6 +34,7 @@ final class CandidateVerifier {
     private final Predicate<byte[]> keyCondition;
     private final Predicate<VertexRecord> termCondition;
     private final boolean descending;
+    private final boolean hasMultiValuedKey;
     private final boolean testsEveryValue;
     private int testedValueCount;
 
@@ -55,6 +56,7 @@ final class CandidateVerifier {
         this.keyCondition = scan.createKeyCondition();
         this.termCondition = termCondition;
         this.descending = descending;
+        this.hasMultiValuedKey = scan.hasMultiValuedKey();
         this.testsEveryValue = scan.textCondition() != null;
     }
 
@@ -124,6 +126,9 @@ final class CandidateVerifier {
             values.add(property.value());
         }
         List<byte[]> keys = index.encodeKeys(values);
+        if (values.size() > 1 && hasMultiValuedKey) {
+            return keys.getFirst();
+        }
         for (byte[] key : descending ? keys.reversed() : keys) {
             if (keyCondition.test(key)) {
                 return key;

@@ -45,26 +45,40 @@ record IndexScan(
         return index.keyFormat() == KeyFormat.LITERAL && index.type() == IndexType.DATETIME;
     }
 
-    /** Splits this scan into parts within which key order is value order. */
-    List<IndexScan> splitIntoSortedParts() {
-        return separatesDateTypes(index)
-                ? Stream.of(
-                                KeyRanges.ofTag(IndexKeys.MULTI_VALUED).union(KeyRanges.ofTag(IndexKeys.DATE_TIME)),
-                                KeyRanges.ofTag(IndexKeys.DATE))
-                        .map(part -> new IndexScan(index, ranges.intersect(part), shape))
-                        .toList()
-                : List.of(this);
+    IndexScan withRanges(KeyRanges newRanges) {
+        return new IndexScan(index, newRanges, shape);
+    }
+
+    /** Splits this scan into parts within which key order is that of {@link #createPostingOrder}. */
+    List<IndexScan> splitIntoSortedParts(boolean descending) {
+        if (!separatesDateTypes(index) && !(descending && hasMultiValuedKey())) {
+            return List.of(this);
+        }
+        Stream<KeyRanges> values = separatesDateTypes(index)
+                ? Stream.of(KeyRanges.ofTag(IndexKeys.DATE_TIME), KeyRanges.ofTag(IndexKeys.DATE))
+                : Stream.of(KeyRanges.ALL_VALUES);
+        return Stream.concat(Stream.of(KeyRanges.ofTag(IndexKeys.MULTI_VALUED)), values)
+                .map(part -> withRanges(ranges.intersect(part)))
+                .toList();
+    }
+
+    /** Returns whether the scan visits the vertices with several values. They come first in both directions. */
+    boolean hasMultiValuedKey() {
+        return ranges.contains(IndexKeys.encodeTag(IndexKeys.MULTI_VALUED));
     }
 
     /** Returns the order by value that merges the postings of all shards and sorted parts. */
     Comparator<byte[]> createPostingOrder(boolean descending) {
-        if (!separatesDateTypes(index)) {
+        if (!separatesDateTypes(index) && !hasMultiValuedKey()) {
             return Postings.getOrder(descending);
         }
-        Comparator<byte[]> ascending = Comparator.<byte[], Instant>comparing(posting ->
-                        posting[0] == IndexKeys.MULTI_VALUED ? Instant.MIN : IndexKeys.decodeInstant(posting))
-                .thenComparing(Postings.getOrder(false));
-        return descending ? ascending.reversed() : ascending;
+        Comparator<byte[]> ascending = separatesDateTypes(index)
+                ? Comparator.<byte[], Instant>comparing(posting ->
+                                posting[0] == IndexKeys.MULTI_VALUED ? Instant.MIN : IndexKeys.decodeInstant(posting))
+                        .thenComparing(Postings.ASCENDING)
+                : Postings.ASCENDING;
+        return Comparator.<byte[], Boolean>comparing(posting -> posting[0] != IndexKeys.MULTI_VALUED)
+                .thenComparing(descending ? ascending.reversed() : ascending);
     }
 
     /** Returns the test of whether this scan visits the postings of a key. */

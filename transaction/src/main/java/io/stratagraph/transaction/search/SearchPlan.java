@@ -2,7 +2,6 @@ package io.stratagraph.transaction.search;
 
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.PropertyFilter;
-import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.TermFilter;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexDefinition;
@@ -16,7 +15,7 @@ public final class SearchPlan {
     private final VertexQuery conditions;
     private final @Nullable TermFilter termFilter;
     private final List<IndexScan> scans;
-    private final @Nullable PropertyOrder order;
+    private final @Nullable SearchOrder order;
 
     /**
      * Creates a plan.
@@ -29,7 +28,7 @@ public final class SearchPlan {
             List<PropertyFilter> filters,
             @Nullable TermFilter termFilter,
             List<IndexScan> scans,
-            @Nullable PropertyOrder order) {
+            @Nullable SearchOrder order) {
         this.conditions = new VertexQuery(
                 label.equals(IndexDefinition.ANY_LABEL) ? List.of() : List.of(label), filters, true, null);
         this.termFilter = termFilter;
@@ -65,8 +64,8 @@ public final class SearchPlan {
         return scans;
     }
 
-    @Nullable
-    PropertyOrder getOrder() {
+    /** Returns the order that the cursor yields, which may have other {@link SearchOrder.Ties} than the requested one. */
+    public @Nullable SearchOrder getOrder() {
         return order;
     }
 

@@ -2,7 +2,6 @@ package io.stratagraph.transaction.search;
 
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
-import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.ValuePredicate;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexKeys;
@@ -36,7 +35,7 @@ public final class SearchPlanner {
             long timestamp,
             @Nullable String label,
             List<PropertyFilter> filters,
-            @Nullable PropertyOrder order,
+            @Nullable SearchOrder order,
             boolean limited) {
         if (label == null) {
             return null;
@@ -47,7 +46,7 @@ public final class SearchPlanner {
             if (!isNarrowestIndex(schema, timestamp, index, label) || !index.isReadyAt(timestamp)) {
                 continue;
             }
-            boolean ordersResults = order != null && order.key().equals(index.property());
+            boolean ordersResults = order != null && order.property().key().equals(index.property());
             IndexScan scan = planScan(index, filters, ordersResults);
             if (ordersResults) {
                 orderScan = scan;
@@ -63,9 +62,30 @@ public final class SearchPlanner {
         // Without a limit, sorting the matches of a filter costs less than reading a whole index in order.
         boolean ordered = orderScan != null && (limited || scans.isEmpty() || orderScan.shape() != Shape.ALL_VALUES);
         if (ordered) {
-            scans.addFirst(orderScan);
+            return planOrder(label, filters, Objects.requireNonNull(orderScan), scans, Objects.requireNonNull(order));
         }
-        return scans.isEmpty() ? null : new SearchPlan(label, filters, null, scans, ordered ? order : null);
+        return scans.isEmpty() ? null : new SearchPlan(label, filters, null, scans, null);
+    }
+
+    private static SearchPlan planOrder(
+            String label,
+            List<PropertyFilter> filters,
+            IndexScan orderScan,
+            List<IndexScan> otherScans,
+            SearchOrder order) {
+        boolean listsMultiValuedFirst = orderScan.hasMultiValuedKey()
+                || (order.listsMultiValuedFirst() && orderScan.shape() != Shape.ALL_VALUES);
+        List<IndexScan> scans = new ArrayList<>(otherScans);
+        scans.addFirst(
+                listsMultiValuedFirst ? orderScan.withRanges(orderScan.ranges().union(MULTI_VALUED)) : orderScan);
+        // An index that needs a rebuild has several keys for one value.
+        SearchOrder.Ties ties = orderScan.index().needsRebuild() ? SearchOrder.Ties.STORED : order.ties();
+        return new SearchPlan(
+                label,
+                filters,
+                null,
+                scans,
+                new SearchOrder(order.property(), listsMultiValuedFirst, ties, order.cursor()));
     }
 
     /** Plans the search for the vertices that have, in any spelling, one of {@code values}, which fit {@code index}. */

@@ -3,7 +3,9 @@ package io.stratagraph.transaction.search;
 import io.stratagraph.protocol.index.KeyRanges;
 import io.stratagraph.protocol.index.SearchRequest;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The candidate postings of one scan in one shard, read page by page. Any replica can serve any page. */
@@ -73,5 +75,14 @@ final class ShardStream {
     byte[] remove() {
         bufferedBytes -= buffer.element().length;
         return buffer.remove();
+    }
+
+    Collection<byte[]> getBuffer() {
+        return buffer;
+    }
+
+    void retainPostings(Predicate<byte[]> test) {
+        buffer.removeIf(test.negate());
+        bufferedBytes = buffer.stream().mapToLong(posting -> posting.length).sum();
     }
 }

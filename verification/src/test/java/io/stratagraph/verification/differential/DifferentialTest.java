@@ -58,6 +58,7 @@ class DifferentialTest {
     private static final int ROUND_COUNT = 100;
     private static final int INTERLEAVING_ROUND_COUNT = 30;
     private static final int EQUIVALENT_FORM_ROUND_COUNT = 20;
+    private static final int ACCESS_PATH_ROUND_COUNT = 40;
     private static final int CONCURRENT_WRITE_COUNT = 8;
     private static final int READS_PER_TRANSACTION = 9;
     private static final int READS_PER_ROUND = Integer.getInteger("differential.readsPerRound", READS_PER_TRANSACTION);
@@ -136,7 +137,7 @@ class DifferentialTest {
             compareQuery(createTestCase((data, g) -> new WriteGenerator(data).generateInsertion(g)), executor);
         }
         for (int round = 1;
-                round <= ROUND_COUNT + INTERLEAVING_ROUND_COUNT + EQUIVALENT_FORM_ROUND_COUNT
+                round <= ROUND_COUNT + INTERLEAVING_ROUND_COUNT + EQUIVALENT_FORM_ROUND_COUNT + ACCESS_PATH_ROUND_COUNT
                         && differences.size() < MAX_DIFFERENCE_COUNT;
                 round++) {
             if (round <= ROUND_COUNT) {
@@ -146,6 +147,11 @@ class DifferentialTest {
                         round,
                         (data, g) -> new InterleavingGenerator(data).generateWrite(g),
                         (data, g) -> new OperandGenerator(data).generateRead(g));
+            } else if (round > ROUND_COUNT + INTERLEAVING_ROUND_COUNT + EQUIVALENT_FORM_ROUND_COUNT) {
+                runRound(
+                        round,
+                        (data, g) -> new AccessPathGenerator(data).generateWrite(g),
+                        (data, g) -> new AccessPathGenerator(data).generateRead(g));
             } else {
                 runRound(
                         round,

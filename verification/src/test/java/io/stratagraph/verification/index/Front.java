@@ -105,7 +105,7 @@ public final class Front {
         return applySchema(new SchemaSpec(List.of(indexes), List.of()));
     }
 
-    List<String> applySchema(SchemaSpec spec) {
+    public List<String> applySchema(SchemaSpec spec) {
         run(() -> new SchemaStore(view).apply(spec, ApplyOptions.ALLOW_DROP));
 
         List<String> failures = new ArrayList<>();

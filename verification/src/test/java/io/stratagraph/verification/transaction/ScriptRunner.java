@@ -25,11 +25,11 @@ import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 
 /** Runs Gremlin scripts on the executor, in a simulated cluster, in which {@code card.value} is a unique long. */
-final class ScriptRunner {
-    record Outcome(List<Object> results, long roundTripCount, long keyReadCount) {}
+public final class ScriptRunner {
+    public record Outcome(List<Object> results, long roundTripCount, long keyReadCount) {}
 
     final Simulation simulation;
-    final Front front;
+    public final Front front;
     final MemoryPool memory = new MemoryPool(32 << 20);
     /** Completes when the client has read a chunk of results. */
     CompletableFuture<Void> clientReady = CompletableFuture.completedFuture(null);
@@ -38,7 +38,11 @@ final class ScriptRunner {
 
     /** Adds cards whose ids and values are 0 to {@code vertexCount - 1}. */
     ScriptRunner(int vertexCount) {
-        IndexCluster cluster = new IndexCluster(1, 3, 1);
+        this(vertexCount, 1);
+    }
+
+    public ScriptRunner(int vertexCount, int shardCount) {
+        IndexCluster cluster = new IndexCluster(1, 3, shardCount);
         simulation = cluster.simulation;
         front = cluster.addFront(false);
         front.applySchema(Front.createIndex(Front.KEY, IndexType.LONG, true));
@@ -51,14 +55,22 @@ final class ScriptRunner {
         return new EdgeRecord(key, Map.of("time", time));
     }
 
-    Outcome runScript(String script) {
-        return Query.fromScript(script, Map.of()).isMutating()
-                ? simulation.await(front.startTransaction(transaction -> startScript(transaction, script)))
-                : front.read(transaction -> startScript(transaction, script));
+    public Outcome runScript(String script) {
+        return runQuery(Query.fromScript(script, Map.of()));
+    }
+
+    public Outcome runQuery(Query query) {
+        return query.isMutating()
+                ? simulation.await(front.startTransaction(transaction -> startQuery(transaction, query)))
+                : front.read(transaction -> startQuery(transaction, query));
     }
 
     CompletableFuture<Outcome> startScript(GraphTransaction transaction, String script) {
-        Compilation compilation = QueryCompiler.compileQuery(Query.fromScript(script, Map.of()), true);
+        return startQuery(transaction, Query.fromScript(script, Map.of()));
+    }
+
+    public CompletableFuture<Outcome> startQuery(GraphTransaction transaction, Query query) {
+        Compilation compilation = QueryCompiler.compileQuery(query, true);
         List<Object> results = new ArrayList<>();
         ResultSink sink = new ResultSink() {
             @Override

@@ -57,7 +57,7 @@ final class AdjacencyPlanner {
     /** Stands for a filter that no rule can take over. */
     static final PlanNode OPAQUE_FILTER = new Exists(List.of(), true);
     /** With whole paths, no rule replaces an edge by its endpoint. */
-    private static final PlanRewriter QUERY = new PlanRewriter(PathMode.FULL, false, false, false);
+    private static final PlanRewriter QUERY = new PlanRewriter(PathMode.FULL, false, false, false, Set.of());
 
     private final VertexStep<?> step;
     private final boolean mayCount;

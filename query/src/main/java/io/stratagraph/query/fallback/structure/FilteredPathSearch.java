@@ -1,5 +1,6 @@
 package io.stratagraph.query.fallback.structure;
 
+import io.stratagraph.query.plan.ElementFilter;
 import io.stratagraph.query.plan.PlanNode;
 import io.stratagraph.query.plan.compiler.ShortestPathCall;
 import io.stratagraph.query.plan.value.Values;
@@ -14,11 +15,14 @@ import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSo
 import org.apache.tinkerpop.gremlin.structure.Direction;
 import org.apache.tinkerpop.gremlin.structure.Element;
 import org.apache.tinkerpop.gremlin.structure.Vertex;
+import org.apache.tinkerpop.gremlin.util.iterator.IteratorUtils;
+import org.jspecify.annotations.Nullable;
 
 /** A breadth-first search for {@code call('shortestPath')} among the vertices and edges that {@link GraphFilters} pass. */
 final class FilteredPathSearch {
     private final GraphTraversalSource source;
     private final ShortestPathCall call;
+    private final ElementFilter target;
     private final Direction direction;
     private final String[] labels;
 
@@ -28,6 +32,7 @@ final class FilteredPathSearch {
     FilteredPathSearch(GraphTraversalSource source, ShortestPathCall call) {
         this.source = source;
         this.call = call;
+        this.target = call.parseTarget();
         this.direction = call.parseDirections().size() > 1
                 ? Direction.BOTH
                 : Direction.valueOf(call.parseDirections().getFirst().name());
@@ -36,8 +41,11 @@ final class FilteredPathSearch {
 
     Optional<Path> findPath() {
         Vertex first = source.V(call.parseVertexId("from").toValue()).tryNext().orElse(null);
-        Vertex last = source.V(call.parseVertexId("to").toValue()).tryNext().orElse(null);
-        if (first == null || last == null || !(first.equals(last) || searchTarget(first, last))) {
+        if (target.ids() != null && !source.V(target.ids().toArray()).hasNext()) {
+            return Optional.empty();
+        }
+        Vertex last = first == null || isTarget(first) ? first : searchTarget(first);
+        if (last == null) {
             return Optional.empty();
         }
         List<Element> elements = new ArrayList<>(List.of(last));
@@ -50,8 +58,8 @@ final class FilteredPathSearch {
         return Optional.of(Values.createPath(elements.reversed()));
     }
 
-    /** Fills {@link #lastHops} until it holds {@code target}, and returns whether it does. */
-    private boolean searchTarget(Vertex first, Vertex target) {
+    /** Fills {@link #lastHops} until it holds a target, and returns that. */
+    private @Nullable Vertex searchTarget(Vertex first) {
         List<Vertex> frontier = List.of(first);
         for (long depth = 0; depth < call.parseLimit("maxDepth") && !frontier.isEmpty(); depth++) {
             Iterator<Path> hops =
@@ -63,15 +71,22 @@ final class FilteredPathSearch {
                 if (neighbor.equals(first) || lastHops.putIfAbsent(neighbor, hop) != null) {
                     continue;
                 }
-                if (neighbor.equals(target)) {
-                    return true;
+                if (isTarget(neighbor)) {
+                    return neighbor;
                 }
                 if (isWithinMaxDegree(neighbor)) {
                     frontier.add(neighbor);
                 }
             }
         }
-        return false;
+        return null;
+    }
+
+    private boolean isTarget(Vertex vertex) {
+        return target.testId(vertex)
+                && (target.labels().isEmpty() || target.labels().contains(vertex.label()))
+                && target.filters().stream()
+                        .allMatch(filter -> IteratorUtils.anyMatch(vertex.values(filter.key()), filter::testValue));
     }
 
     private boolean isWithinMaxDegree(Vertex vertex) {

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the arguments on whose values, unlike their types, no decision of the compiler depends: the ids of {@code V()}, the
  * operands of a {@code has()} that storage evaluates, the id of a query's only {@code hasId()}, and the ids and property values
- * that a step writes or merges by. A rewrite that starts to compare such values must remove them here.
+ * that a step writes or merges by. A rewrite that starts to compare such values must remove them here, unless it only
+ * relies on two being equal: a template then has one parameter for both, and different parameters have different probes.
  */
 final class OpaqueOperands {
     private final List<Object> operands = new ArrayList<>();

@@ -3,6 +3,7 @@ package io.stratagraph.query.plan.compiler;
 import static io.stratagraph.query.plan.compiler.UnsupportedStepException.requireSupport;
 import static io.stratagraph.query.plan.compiler.UnsupportedStepException.requireType;
 
+import io.stratagraph.query.plan.PathMode;
 import io.stratagraph.query.plan.PlanNode;
 import io.stratagraph.query.plan.PlanNode.Apply;
 import io.stratagraph.query.plan.PlanNode.Branch;
@@ -17,6 +18,7 @@ import io.stratagraph.query.plan.Plans;
 import io.stratagraph.query.plan.rewrite.PlanUsage;
 import io.stratagraph.query.plan.value.Values;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -65,7 +67,15 @@ final class BranchBuilder {
                 builder.nodes.add(new Exists(
                         List.of(builder.buildChild(steps, List.of(new Discard()), PlanUsage.OPERAND, builder)), true));
             }
-            case "union" -> addBranch(null, arguments);
+            case "union" -> {
+                requireSupport(
+                        !builder.isAtStart()
+                                || (!builder.compiler.isMutating
+                                        && builder.compiler.features.getPathMode() != PathMode.FULL
+                                        && Arrays.stream(arguments).allMatch(BranchBuilder::startsAtVertices)),
+                        "it is the start step, and a branch uses its input");
+                addBranch(null, arguments);
+            }
             default -> {
                 if (arguments.length == 1) {
                     addSwitch(arguments);
@@ -74,6 +84,10 @@ final class BranchBuilder {
                 }
             }
         }
+    }
+
+    private static boolean startsAtVertices(@Nullable Object child) {
+        return new StepCursor(PlanBuilder.getSteps(child)).peekName().equals("V");
     }
 
     private List<PlanNode> buildPerInput(@Nullable Object argument) {

@@ -3,7 +3,6 @@ package io.stratagraph.query.plan.compiler;
 import static io.stratagraph.query.plan.compiler.UnsupportedStepException.requireSupport;
 import static io.stratagraph.query.plan.compiler.UnsupportedStepException.requireType;
 
-import io.stratagraph.model.value.CanonicalValues;
 import io.stratagraph.model.value.GremlinValues;
 import io.stratagraph.query.language.CanonicalPredicate;
 import io.stratagraph.query.language.CountPredicates;
@@ -19,6 +18,7 @@ import io.stratagraph.query.plan.PlanNode.Label;
 import io.stratagraph.query.plan.PlanNode.Select;
 import io.stratagraph.query.plan.PlanNode.Where;
 import io.stratagraph.query.plan.rewrite.PlanUsage;
+import io.stratagraph.query.plan.value.OperandRelation;
 import io.stratagraph.query.plan.value.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -205,11 +205,19 @@ final class ConditionBuilder {
             condition.add(new Select(INPUT_LABEL, Pop.last, true));
             suffix.add(new Where(
                     List.of(List.of(), List.of(new Select(EXPECTED_LABEL, Pop.last, true))),
-                    values -> CanonicalValues.areEquivalent(values[0], values[1]),
+                    OperandRelation.EQUIVALENCE,
                     null));
         }
         if (start > 0) {
             condition.add(selectVariable(steps.getFirst()));
+        }
+        if (!suffix.isEmpty() && !QueryFeatures.containsStep(QueryFeatures::isBarrier, body)) {
+            // In one plan with the comparison, the last read of the body can seek the expected value.
+            condition.addAll(builder.requireNoWrite(
+                    builder.buildChild(body.getStepInstructions(), suffix, PlanUsage.OPERAND, builder)));
+
+            addCondition(condition);
+            return;
         }
         // The child keeps the expected value in the path, which a reduction in the body would discard.
         condition.add(new Apply(
@@ -242,7 +250,9 @@ final class ConditionBuilder {
                 predicate instanceof CanonicalPredicate && (Object) predicate.getBiPredicate() instanceof Compare found
                         ? found
                         : null;
-        builder.nodes.add(new Where(operands, test::test, comparison));
+        boolean isMembership =
+                predicate instanceof CanonicalPredicate && (Object) predicate.getBiPredicate() == Contains.within;
+        builder.nodes.add(new Where(operands, isMembership ? OperandRelation.MEMBERSHIP : test::test, comparison));
     }
 
     /** Adds one operand per step label of {@code predicate}, and returns its test on the values of all operands. */
@@ -268,9 +278,7 @@ final class ConditionBuilder {
         return switch ((Object) predicate.getBiPredicate()) {
             case Compare comparison -> values -> GremlinValues.testComparison(comparison, values[0], values[index]);
             case Contains membership ->
-                values ->
-                        GremlinValues.isWithin(values[0], Values.castValue(values[index], Collection.class, "within()"))
-                                == (membership == Contains.within);
+                values -> OperandRelation.isMember(values[0], values[index]) == (membership == Contains.within);
             default ->
                 throw new UnsupportedStepException("its predicate is neither a comparison nor a membership test");
         };

@@ -13,6 +13,7 @@ import io.stratagraph.query.plan.PlanNode.Apply;
 import io.stratagraph.query.plan.PlanNode.Branch;
 import io.stratagraph.query.plan.PlanNode.Dedup;
 import io.stratagraph.query.plan.PlanNode.EdgeLookup;
+import io.stratagraph.query.plan.PlanNode.EdgeScan;
 import io.stratagraph.query.plan.PlanNode.Endpoint;
 import io.stratagraph.query.plan.PlanNode.Expand;
 import io.stratagraph.query.plan.PlanNode.Filter;
@@ -197,7 +198,7 @@ final class PlanBuilder {
 
     private void addVertices(Object[] arguments) {
         if (arguments.length == 0) {
-            nodes.add(new Search(ElementFilter.ALL, KeyDemand.NONE, null, PlanNode.UNBOUNDED, List.of()));
+            nodes.add(Search.ALL);
             return;
         }
         Collection<?> ids = Arguments.unrollArguments(arguments);
@@ -222,9 +223,10 @@ final class PlanBuilder {
         for (Object argument : Arguments.unrollArguments(arguments)) {
             ids.add(Arguments.toScalar(argument instanceof Edge edge ? edge.id() : argument));
         }
-        // The fallback finds the edges of E().hasId() without a scan.
-        requireSupport(!ids.isEmpty(), "it scans all edges");
-        nodes.add(new EdgeLookup(ids));
+        requireSupport(
+                !ids.isEmpty() || (arguments.length == 0 && isAtStart() && !compiler.isMutating),
+                "it scans all edges for each traverser, or in a query that writes");
+        nodes.add(ids.isEmpty() ? new EdgeScan(ElementFilter.ALL, false) : new EdgeLookup(ids));
     }
 
     private static String toDirectionName(Object[] arguments) {

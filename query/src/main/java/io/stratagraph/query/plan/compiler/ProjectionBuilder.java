@@ -20,6 +20,7 @@ import io.stratagraph.query.plan.value.Combiner;
 import io.stratagraph.query.plan.value.EvaluationException;
 import io.stratagraph.query.plan.value.ListOperation;
 import io.stratagraph.query.plan.value.ProjectedMap;
+import io.stratagraph.query.plan.value.Projection;
 import io.stratagraph.query.plan.value.Values;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -93,8 +94,7 @@ final class ProjectionBuilder {
         while (operands.size() < keys.size()) {
             operands.add(modulators.modulateTraverser(operands.size()));
         }
-        String[] names = keys.toArray(new String[0]);
-        builder.nodes.add(new Combine("project", operands, values -> ProjectedMap.createMap(names, values), true));
+        builder.nodes.add(new Combine("project", operands, new Projection(keys), true));
     }
 
     private void addMath(MathExpression expression) {

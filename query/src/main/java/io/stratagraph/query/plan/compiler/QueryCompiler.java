@@ -91,7 +91,12 @@ public final class QueryCompiler {
     }
 
     void rewritePlan(List<PlanNode> plan, PlanUsage usage) {
-        new PlanRewriter(features.getPathMode(), hasSack() || features.isRandom, isMutating, features.hasDrop)
+        new PlanRewriter(
+                        features.getPathMode(),
+                        hasSack() || features.isRandom,
+                        isMutating,
+                        features.hasDrop,
+                        features.stepLabels)
                 .rewritePlan(plan, usage);
     }
 
@@ -136,7 +141,7 @@ public final class QueryCompiler {
     private List<PlanNode> buildStatement(List<Instruction> steps, List<PlanNode> suffix, KeyDemand resultKeys) {
         currentStep = steps.getFirst().getOperator();
         switch (currentStep) {
-            case "V", "E", "inject", "call", "addV", "addE", "mergeV", "mergeE" -> {}
+            case "V", "E", "union", "inject", "call", "addV", "addE", "mergeV", "mergeE" -> {}
             default -> throw new UnsupportedStepException("the executor lacks this start step");
         }
         List<PlanNode> plan = new PlanBuilder(this, steps, null).buildNodes();

@@ -1,6 +1,8 @@
 package io.stratagraph.query.plan.compiler;
 
 import io.stratagraph.query.plan.PathMode;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
@@ -28,6 +30,7 @@ final class QueryFeatures {
             "sample",
             "barrier");
 
+    final Set<Object> stepLabels = new HashSet<>();
     boolean hasLabels;
     boolean readsPaths;
     boolean readsEarlierLabels;
@@ -38,7 +41,10 @@ final class QueryFeatures {
     void addTraversal(Bytecode traversal) {
         for (Instruction step : traversal.getStepInstructions()) {
             switch (step.getOperator()) {
-                case "as" -> hasLabels = true;
+                case "as" -> {
+                    hasLabels = true;
+                    stepLabels.addAll(Arrays.asList(step.getArguments()));
+                }
                 case "path", "simplePath", "cyclicPath" -> readsPaths = true;
                 case "loops" -> readsLoops = true;
                 case "sample" -> isRandom = true;

@@ -8,7 +8,9 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.AdjacencyQuery.Output;
+import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.value.GremlinValues;
+import io.stratagraph.query.language.PropertyFilters;
 import io.stratagraph.query.plan.ElementFilter;
 import io.stratagraph.query.plan.KeyDemand;
 import io.stratagraph.query.plan.PathMode;
@@ -23,6 +25,7 @@ import io.stratagraph.query.plan.PlanNode.Lookup;
 import io.stratagraph.query.plan.PlanNode.Reduce;
 import io.stratagraph.query.plan.PlanNode.ShortestPath;
 import io.stratagraph.query.plan.PlanNode.Test;
+import io.stratagraph.query.plan.Plans;
 import io.stratagraph.query.plan.QueryPlan;
 import io.stratagraph.query.plan.rewrite.PushdownRules;
 import io.stratagraph.query.plan.value.Reduction;
@@ -37,6 +40,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode.Instruction;
+import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.structure.Vertex;
 
 /** Checks the parameters of {@code call('shortestPath', parameters)}, and translates it. */
@@ -44,13 +48,24 @@ public final class ShortestPathCall {
     public static final String NAME = "shortestPath";
 
     public static final Map<String, String> PARAMETER_DESCRIPTIONS = Map.of(
-            "from", "the first vertex or its id",
-            "to", "the last vertex or its id",
-            "labels", "an edge label or a list of edge labels",
-            "direction", "OUT, IN or BOTH",
-            "maxDepth", "a non-negative integer: the most edges in the path",
-            "maxDegree", "a non-negative integer: the most edges with these labels at an inner vertex of the path",
-            "includeEdges", "a boolean: whether the path has its edges between its vertices");
+            "from",
+            "the first vertex or its id",
+            "to",
+            "the last vertex or its id",
+            "toProperty",
+            "a map from property keys to single values, all of which the last vertex has",
+            "toLabel",
+            "a string: the label of the last vertex",
+            "labels",
+            "an edge label or a list of edge labels",
+            "direction",
+            "OUT, IN or BOTH",
+            "maxDepth",
+            "a non-negative integer: the most edges in the path",
+            "maxDegree",
+            "a non-negative integer: the most edges with these labels at an inner vertex of the path",
+            "includeEdges",
+            "a boolean: whether the path has its edges between its vertices");
 
     private final Map<?, ?> parameters;
 
@@ -89,26 +104,60 @@ public final class ShortestPathCall {
 
     private List<PlanNode> buildNodes() {
         ElementId source = parseVertexId("from");
-        ElementId target = parseVertexId("to");
+        ElementFilter target = parseTarget();
         List<Direction> directions = parseDirections();
-        Set<Object> endIds = Set.copyOf(List.of(source.toValue(), target.toValue()));
+        List<List<PlanNode>> endTests = List.of(
+                List.of(new Has(ElementFilter.ALL.withIds(Set.of(source.toValue())))), List.of(new Has(target)));
         PlanNode search = new ShortestPath(
-                buildHop(directions, endIds),
-                buildHop(directions.stream().map(Direction::getOpposite).toList(), endIds),
+                buildHop(directions, endTests),
+                buildHop(directions.stream().map(Direction::getOpposite).toList(), endTests),
                 target,
                 false,
                 parseLimit("maxDepth"),
                 true);
-        Lookup lookup = new Lookup(List.of(source));
-        return source.equals(target)
-                ? List.of(
-                        lookup,
-                        new Has(ElementFilter.ALL, KeyDemand.NONE, true),
-                        new Compute("path", vertex -> Values.createPath(Values.getItems(vertex)), true))
-                : List.of(lookup, search);
+        List<PlanNode> emptyWalk = List.of(
+                new Has(target, KeyDemand.NONE, true),
+                new Compute("path", vertex -> Values.createPath(Values.getItems(vertex)), true));
+        boolean mayStartAtTarget = target.ids() == null || target.ids().contains(source.toValue());
+        return List.of(
+                new Lookup(List.of(source)),
+                mayStartAtTarget ? new Apply(List.of(emptyWalk, List.of(search)), false) : search);
     }
 
-    private List<PlanNode> buildHop(List<Direction> directions, Set<Object> endIds) {
+    /** Returns the filter that the last vertex passes. */
+    public ElementFilter parseTarget() {
+        if (!parameters.containsKey("toProperty") && !parameters.containsKey("toLabel")) {
+            return ElementFilter.ALL.withIds(Set.of(parseVertexId("to").toValue()));
+        }
+        if (parameters.containsKey("to")) {
+            throw StratagraphException.invalidRequest(
+                    "shortestPath takes parameter=to, or else toProperty and toLabel");
+        }
+        List<PropertyFilter> filters = new ArrayList<>();
+        if (parameters.get("toProperty") instanceof Map<?, ?> properties) {
+            properties.forEach((key, value) -> {
+                PropertyFilter filter = key instanceof String name && !(value instanceof P)
+                        ? PropertyFilters.tryTranslate(name, value)
+                        : null;
+                if (filter == null) {
+                    throw createParameterError("toProperty");
+                }
+                filters.add(filter);
+            });
+        }
+        if (parameters.containsKey("toProperty") && filters.isEmpty()) {
+            throw createParameterError("toProperty");
+        }
+        if (parameters.get("toLabel") instanceof String label && !label.isEmpty()) {
+            return ElementFilter.ofPushdown(List.of(label), filters);
+        }
+        if (parameters.containsKey("toLabel")) {
+            throw createParameterError("toLabel");
+        }
+        return ElementFilter.ofPushdown(List.of(), filters);
+    }
+
+    private List<PlanNode> buildHop(List<Direction> directions, List<List<PlanNode>> endTests) {
         List<String> labels = parseLabels();
         boolean includesEdges = parseFlag("includeEdges");
         List<PlanNode> hop = new ArrayList<>();
@@ -118,8 +167,7 @@ public final class ShortestPathCall {
         }
         long maxDegree = parseLimit("maxDegree");
         if (maxDegree < AdjacencyQuery.NO_LIMIT) {
-            List<PlanNode> endTest = List.of(new Has(ElementFilter.ALL.withIds(endIds)));
-            hop.add(new Exists(List.of(endTest, buildDegreeTest(labels, (int) maxDegree)), false));
+            hop.add(new Exists(Plans.concatenate(endTests, List.of(buildDegreeTest(labels, (int) maxDegree))), false));
         }
         return hop;
     }

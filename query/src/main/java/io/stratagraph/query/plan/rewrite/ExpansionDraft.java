@@ -9,6 +9,7 @@ import io.stratagraph.query.plan.EdgeFilters;
 import io.stratagraph.query.plan.ElementFilter;
 import io.stratagraph.query.plan.PlanNode;
 import io.stratagraph.query.plan.PlanNode.Bound;
+import io.stratagraph.query.plan.PlanNode.EndCondition;
 import io.stratagraph.query.plan.PlanNode.Endpoint;
 import io.stratagraph.query.plan.PlanNode.Expand;
 import io.stratagraph.query.plan.Plans;
@@ -41,6 +42,8 @@ final class ExpansionDraft {
     @Nullable
     Bound bound;
 
+    List<EndCondition> endConditions;
+
     /** What later filters require of the edges. Snapshot isolation tests added edges against them. */
     private EdgeFilters laterFilters;
 
@@ -57,6 +60,7 @@ final class ExpansionDraft {
         keys = query.propertyKeys();
         includesTies = expand.includesTies();
         bound = expand.bound();
+        endConditions = expand.endConditions();
         laterFilters = expand.laterFilters();
     }
 
@@ -83,7 +87,14 @@ final class ExpansionDraft {
         AdjacencyQuery first = createQuery(directions.getFirst());
         List<AdjacencyQuery> queries =
                 directions.size() == 1 ? List.of(first) : List.of(first, createQuery(directions.getLast()));
-        return new Expand(queries, includesTies, bound, includesTies ? laterFilters.withSeveralLists() : laterFilters);
+        boolean readsWholeLists =
+                bound == null && neighbor == null && limit == AdjacencyQuery.NO_LIMIT && output != Output.COUNT;
+        return new Expand(
+                queries,
+                includesTies,
+                bound,
+                includesTies ? laterFilters.withSeveralLists() : laterFilters,
+                readsWholeLists ? endConditions : List.of());
     }
 
     private AdjacencyQuery createQuery(Direction direction) {

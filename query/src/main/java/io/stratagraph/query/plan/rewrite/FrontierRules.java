@@ -3,11 +3,13 @@ package io.stratagraph.query.plan.rewrite;
 import io.stratagraph.query.plan.PlanNode;
 import io.stratagraph.query.plan.PlanNode.Apply;
 import io.stratagraph.query.plan.PlanNode.Branch;
+import io.stratagraph.query.plan.PlanNode.ChooseByEdgeOrder;
 import io.stratagraph.query.plan.PlanNode.Dedup;
 import io.stratagraph.query.plan.PlanNode.Expand;
 import io.stratagraph.query.plan.PlanNode.ExpandDistinct;
 import io.stratagraph.query.plan.PlanNode.GroupBy;
 import io.stratagraph.query.plan.PlanNode.MergeRows;
+import io.stratagraph.query.plan.PlanNode.OrderedRead;
 import io.stratagraph.query.plan.PlanNode.Reduce;
 import io.stratagraph.query.plan.PlanNode.Repeat;
 import io.stratagraph.query.plan.PlanNode.Search;
@@ -46,7 +48,7 @@ final class FrontierRules {
         boolean isSequence = usage.isInputSequence();
         for (int remainingCount = endIndex, index = 0; remainingCount > 0; remainingCount--, index++) {
             PlanNode node = plan.get(index);
-            if (node instanceof Expand
+            if ((node instanceof Expand || node instanceof ChooseByEdgeOrder)
                     && hopCount >= MIN_EARLIER_HOP_COUNT
                     && !removesDuplicates(plan.get(index - 1))) {
                 PlanNode reducer = chooseReducer(findObservation(plan, index, usage), isSequence, mayMerge);
@@ -89,6 +91,7 @@ final class FrontierRules {
         return node instanceof Expand
                         || node instanceof ExpandDistinct
                         || node instanceof Search
+                        || node instanceof OrderedRead
                         || node instanceof Apply
                         || node instanceof Branch
                 ? 1

@@ -5,6 +5,7 @@ import io.stratagraph.query.plan.PlanNode;
 import io.stratagraph.query.plan.PlanNode.Scalar;
 import io.stratagraph.query.plan.PlanNode.Test;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Applies all rules to one plan, whose children have already been rewritten.
@@ -12,13 +13,16 @@ import java.util.List;
  * @param distinguishesRows whether traversers have sacks or the query draws random numbers, so that equal rows differ
  * @param isMutating whether any step of the query writes
  * @param hasDrop whether any step of the query is {@code drop()}
+ * @param stepLabels the arguments of all {@code as()} steps of the query
  */
-public record PlanRewriter(PathMode pathMode, boolean distinguishesRows, boolean isMutating, boolean hasDrop) {
+public record PlanRewriter(
+        PathMode pathMode, boolean distinguishesRows, boolean isMutating, boolean hasDrop, Set<Object> stepLabels) {
     /** Rewrites {@code plan} in place. */
     public void rewritePlan(List<PlanNode> plan, PlanUsage usage) {
         if (isScalar(plan)) {
             return;
         }
+        OrderRules.reverseTails(plan, usage);
         PushdownRules.pushDown(plan, usage, this);
         ShortestPathRule.replaceLoops(plan, usage);
         ProjectionRules.restrictKeys(plan, usage, pathMode);
@@ -31,6 +35,8 @@ public record PlanRewriter(PathMode pathMode, boolean distinguishesRows, boolean
         }
         int endIndex = isMutating ? WriteScheduler.findIndependentPrefix(plan) : plan.size();
         FrontierRules.reduceFrontiers(plan, endIndex, usage, !pathMode.growsInLoops() && !distinguishesRows);
+        LookupRules.planLookups(plan, this);
+        OrderRules.planOrderedReads(plan, usage, this);
         if (isMutating) {
             WriteScheduler.scheduleWrites(plan, usage.hasSingleInput());
         }

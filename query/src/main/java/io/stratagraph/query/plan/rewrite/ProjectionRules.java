@@ -1,6 +1,8 @@
 package io.stratagraph.query.plan.rewrite;
 
 import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.Disjunction;
+import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.query.plan.KeyDemand;
 import io.stratagraph.query.plan.PathMode;
 import io.stratagraph.query.plan.PlanNode;
@@ -8,6 +10,7 @@ import io.stratagraph.query.plan.PlanNode.Combine;
 import io.stratagraph.query.plan.PlanNode.Dedup;
 import io.stratagraph.query.plan.PlanNode.Discard;
 import io.stratagraph.query.plan.PlanNode.Endpoint;
+import io.stratagraph.query.plan.PlanNode.Exists;
 import io.stratagraph.query.plan.PlanNode.Expand;
 import io.stratagraph.query.plan.PlanNode.GroupBy;
 import io.stratagraph.query.plan.PlanNode.Has;
@@ -48,9 +51,13 @@ final class ProjectionRules {
                 }
                 case Search search -> {
                     KeyDemand keys = new ProjectionRules(plan, index + 1, usage.resultKeys()).demand;
-                    plan.set(
-                            index,
-                            new Search(search.filter(), keys, search.order(), search.limit(), search.disjunctions()));
+                    for (Disjunction disjunction : search.disjunctions()) {
+                        // The conditions that the disjunction stands for then need no read of their own.
+                        keys = keys.addDemand(new KeyDemand(
+                                true,
+                                disjunction.addTestedKeys(VertexQuery.LABEL).propertyKeys()));
+                    }
+                    plan.set(index, search.withKeys(keys));
                 }
                 case Expand expand
                 when expand.getQuery().output() == AdjacencyQuery.Output.EDGES && pathMode != PathMode.FULL -> {
@@ -67,6 +74,17 @@ final class ProjectionRules {
                 default -> {}
             }
         }
+    }
+
+    /** Returns what {@code consumers} read from the elements that pass their conditions. */
+    static KeyDemand findDemandOfMatches(List<PlanNode> consumers, PlanUsage usage) {
+        return new ProjectionRules(
+                        consumers.stream()
+                                .filter(node -> !(node instanceof Exists))
+                                .toList(),
+                        0,
+                        usage.resultKeys())
+                .demand;
     }
 
     /** Returns whether several operands read properties, and none has another read with which theirs could overlap. */

@@ -14,6 +14,8 @@ import io.stratagraph.query.plan.PathMode;
 import io.stratagraph.query.plan.PlanNode;
 import io.stratagraph.query.plan.PlanNode.Bound;
 import io.stratagraph.query.plan.PlanNode.Dedup;
+import io.stratagraph.query.plan.PlanNode.EdgeLookup;
+import io.stratagraph.query.plan.PlanNode.EdgeScan;
 import io.stratagraph.query.plan.PlanNode.Endpoint;
 import io.stratagraph.query.plan.PlanNode.Exists;
 import io.stratagraph.query.plan.PlanNode.Expand;
@@ -84,6 +86,7 @@ public final class PushdownRules {
             case Has has ->
                 plan.set(index, new Has(takeFilters(index + 1, has.filter(), true), has.keys(), has.testsExistence()));
             case Search search -> planSearch(search, index);
+            case EdgeScan scan -> planEdgeScan(scan, index);
             case Lookup _ -> {
                 // An absent vertex has no edges, which saves the test for existence.
                 if (findNode(index + 1) instanceof Has has
@@ -105,6 +108,9 @@ public final class PushdownRules {
             return;
         }
         ElementFilter filter = takeFilters(index + 1, search.filter(), true);
+        if (filter.ids() == null && findNode(skipLabels(index + 1)) instanceof ReadProperties) {
+            filter = filter.intersect(ValueFilters.findRequirement(plan.subList(skipLabels(index + 1), plan.size())));
+        }
         if (filter.ids() != null) {
             plan.set(
                     index,
@@ -115,28 +121,30 @@ public final class PushdownRules {
             return;
         }
         int next = skipLabels(index + 1);
-        PropertyOrder order =
-                findNode(next) instanceof Sort sort && mayUseIndexOrder(sort, filter) ? findOrder(sort) : null;
         long limit = mayRejectResults(next, filter.getTestedKeys().needsRecord(), true)
                 ? PlanNode.UNBOUNDED
-                : usage.findLimit(plan, order == null ? next : next + 1);
-        List<Disjunction> disjunctions = DisjunctionRules.findDisjunctions(
-                filter, plan.subList(index + 1, plan.size()).stream().takeWhile(this::isInRun));
-        plan.set(
-                index,
-                new Search(filter, search.keys(), limit == PlanNode.UNBOUNDED ? null : order, limit, disjunctions));
+                : usage.findLimit(plan, next);
+        int end = next;
+        while (isInRun(findNode(end))) {
+            end++;
+        }
+        List<Disjunction> disjunctions =
+                DisjunctionRules.findDisjunctions(filter, plan.subList(index + 1, end), findNode(end));
+        plan.set(index, new Search(filter, search.keys(), limit, disjunctions, List.of()));
     }
 
-    /**
-     * With a filter on the key, an index lists a vertex at a value that passes, while {@code by(values(key))} sorts it by
-     * its first value, which may come earlier.
-     */
-    private static boolean mayUseIndexOrder(Sort sort, ElementFilter filter) {
-        return hasStorageTieOrder(sort)
-                && sort.children().getFirst().getFirst() instanceof ReadProperties read
-                && (read.view() == PropertyView.VALUE
-                        || filter.filters().stream()
-                                .noneMatch(condition -> read.keys().contains(condition.key())));
+    private void planEdgeScan(EdgeScan scan, int index) {
+        ElementFilter filter = takeFilters(index + 1, scan.filter(), true);
+        if (filter.ids() != null) {
+            plan.set(index, new EdgeLookup(List.copyOf(filter.ids())));
+            plan.add(index + 1, new Has(filter));
+            return;
+        }
+        if (!filter.getResidual().isEmpty()) {
+            plan.add(index + 1, new Has(filter.getResidual()));
+        }
+        boolean isCounted = findNode(index + 1) instanceof Reduce reduce && reduce.reduction() == Reduction.COUNT;
+        plan.set(index, new EdgeScan(ElementFilter.ofPushdown(filter.labels(), filter.filters()), isCounted));
     }
 
     private Expand planExpansion(Expand expand, int next, boolean hasSingleInput) {
@@ -252,7 +260,7 @@ public final class PushdownRules {
     private ElementFilter takeFilters(int start, ElementFilter initial, boolean takesResidual) {
         ElementFilter taken = initial;
         for (int index = start; isInRun(findNode(index)); index++) {
-            if (!(plan.get(index) instanceof Has has)
+            if (!(ValueFilters.convertNode(plan.get(index)) instanceof Has has)
                     || (!takesResidual
                             && PropertyFilter.hasLargeFilter(has.filter().filters()))) {
                 continue;
@@ -317,7 +325,7 @@ public final class PushdownRules {
     }
 
     /** Returns the id if {@code node} tests nothing but that an element has it. */
-    static @Nullable ElementId findOnlyId(PlanNode node) {
+    private static @Nullable ElementId findOnlyId(PlanNode node) {
         Set<Object> ids = node instanceof Has has ? has.filter().findExactIds() : null;
         return ids != null && ids.size() == 1 ? toElementId(ids.iterator().next()) : null;
     }

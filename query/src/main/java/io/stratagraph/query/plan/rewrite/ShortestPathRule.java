@@ -1,28 +1,33 @@
 package io.stratagraph.query.plan.rewrite;
 
-import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.query.plan.PlanNode;
+import io.stratagraph.query.plan.PlanNode.Apply;
+import io.stratagraph.query.plan.PlanNode.Compute;
 import io.stratagraph.query.plan.PlanNode.Dedup;
 import io.stratagraph.query.plan.PlanNode.Endpoint;
 import io.stratagraph.query.plan.PlanNode.Expand;
 import io.stratagraph.query.plan.PlanNode.Filter;
+import io.stratagraph.query.plan.PlanNode.Has;
 import io.stratagraph.query.plan.PlanNode.Label;
-import io.stratagraph.query.plan.PlanNode.LoopTest;
 import io.stratagraph.query.plan.PlanNode.ReadLoops;
+import io.stratagraph.query.plan.PlanNode.ReadPath;
+import io.stratagraph.query.plan.PlanNode.Reduce;
 import io.stratagraph.query.plan.PlanNode.Repeat;
 import io.stratagraph.query.plan.PlanNode.ShortestPath;
 import io.stratagraph.query.plan.PlanNode.TestPath;
 import io.stratagraph.query.plan.Plans;
+import io.stratagraph.query.plan.value.Reduction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces {@code repeat(hop).until(hasId(target))} by a search from both ends, if only its first result exists or is
- * used. A loop is breadth first, so that result is a shortest path, and Gremlin does not define which one.
+ * Replaces a loop that ends at a {@linkplain LoopExit target} by a search that visits each vertex once, if only its first result exists
+ * or is used. A loop is breadth first, so that result is a shortest path, and Gremlin does not define which one.
  */
 final class ShortestPathRule {
     /** The filters on the source, on the edge and on the target of a hop. */
@@ -33,36 +38,40 @@ final class ShortestPathRule {
     private boolean isDistinct;
     private boolean isSimple;
 
-    private ShortestPathRule() {}
+    private long maxHopCount;
+    private final Repeat loop;
+    private final LoopExit exit;
+
+    private ShortestPathRule(Repeat loop, LoopExit exit) {
+        this.loop = loop;
+        this.exit = exit;
+        this.maxHopCount = exit.maxHopCount();
+    }
 
     static void replaceLoops(List<PlanNode> plan, PlanUsage usage) {
         for (int index = 0; index < plan.size(); index++) {
             if (plan.get(index) instanceof Repeat loop) {
-                ElementId target = findTarget(loop);
-                ShortestPathRule rule = new ShortestPathRule();
-                if (target != null && rule.parseHop(loop.body()) && rule.keepsResult(plan, index, usage)) {
-                    plan.set(
-                            index,
-                            new ShortestPath(
-                                    rule.createHop(false),
-                                    rule.createHop(true),
-                                    target,
-                                    !rule.isSimple,
-                                    PlanNode.UNBOUNDED,
-                                    false));
+                int next = index + 1;
+                while (next < plan.size() && plan.get(next) instanceof Label) {
+                    next++;
+                }
+                LoopExit exit = LoopExit.tryParse(loop, next < plan.size() ? plan.get(next) : null);
+                ShortestPathRule rule = exit == null ? null : new ShortestPathRule(loop, exit);
+                if (rule != null
+                        && rule.parseHop(loop.body())
+                        && rule.keepsResult(plan, index, rule.exit.needsFilter() ? next + 1 : next, usage)) {
+                    plan.set(index, rule.createSearch());
                 }
             }
         }
     }
 
-    private static @Nullable ElementId findTarget(Repeat loop) {
-        List<PlanNode> until = loop.after().until();
-        return until != null
-                        && until.size() == 1
-                        && loop.after().emit() == null
-                        && loop.before().equals(LoopTest.NONE)
-                ? PushdownRules.findOnlyId(until.getFirst())
-                : null;
+    private PlanNode createSearch() {
+        PlanNode search =
+                new ShortestPath(createHop(false), createHop(true), exit.target(), !isSimple, maxHopCount, false);
+        return exit.includesStart()
+                ? new Apply(List.of(List.of(new Has(exit.target())), List.of(search)), true)
+                : search;
     }
 
     private boolean parseHop(List<PlanNode> body) {
@@ -88,6 +97,9 @@ final class ShortestPathRule {
             when filterIndex == 2 && dedup.children().isEmpty() -> isDistinct |= dedup.spansIterations();
             case TestPath test when filterIndex == 2 && test.isSimple() -> isSimple = true;
             case Filter _
+            when LoopExit.findIterationCount(node, loop) != PlanNode.UNBOUNDED ->
+                maxHopCount = Math.min(maxHopCount, LoopExit.findIterationCount(node, loop));
+            case Filter _
             when Plans.dependsOnlyOnValue(node) && !Plans.containsNode(node, nested -> nested instanceof ReadLoops) ->
                 filters.get(filterIndex).add(node);
             default -> {
@@ -102,7 +114,7 @@ final class ShortestPathRule {
         return hop.bound() == null && query.neighbor() == null && query.limit() == AdjacencyQuery.NO_LIMIT;
     }
 
-    private boolean keepsResult(List<PlanNode> plan, int loopIndex, PlanUsage usage) {
+    private boolean keepsResult(List<PlanNode> plan, int loopIndex, int consumerIndex, PlanUsage usage) {
         boolean hasSingleInput = usage.hasSingleInput();
         // Only the paths of the root plan start empty.
         boolean startsPath = usage.isRoot();
@@ -111,11 +123,25 @@ final class ShortestPathRule {
             hasSingleInput = Plans.hasSingleOutput(node, hasSingleInput);
             startsPath &= index == 0 || node instanceof Filter || node instanceof Label;
         }
-        return (startsPath || !isSimple) && (isDistinct ? hasSingleInput : usage.findLimit(plan, loopIndex + 1) == 1);
+        Set<Object> ids = exit.target().ids();
+        boolean hasOneResult = isDistinct && ids != null && ids.size() == 1 && !exit.mayRepeatWalks();
+        boolean usesFirstResult = usage.findLimit(plan, consumerIndex) == 1
+                || (hasSingleInput && takesLeastLength(plan.subList(consumerIndex, plan.size())));
+        return (startsPath || !isSimple) && (hasSingleInput || !isDistinct) && (hasOneResult || usesFirstResult);
+    }
+
+    /** Returns whether {@code plan} starts with {@code path().count(local).min()}. */
+    private static boolean takesLeastLength(List<PlanNode> plan) {
+        return plan.size() >= 3
+                && plan.getFirst().equals(new ReadPath(null, null))
+                && plan.get(1) instanceof Compute compute
+                && compute.name().equals("count")
+                && plan.get(2).equals(new Reduce(Reduction.MIN));
     }
 
     private List<PlanNode> createHop(boolean isBackward) {
         ExpansionDraft draft = new ExpansionDraft(Objects.requireNonNull(expand));
+        draft.endConditions = List.of();
         if (isBackward) {
             draft.directions =
                     draft.directions.stream().map(Direction::getOpposite).toList();

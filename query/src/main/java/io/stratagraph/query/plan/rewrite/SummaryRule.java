@@ -1,19 +1,29 @@
 package io.stratagraph.query.plan.rewrite;
 
 import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.query.plan.PlanNode;
 import io.stratagraph.query.plan.PlanNode.Apply;
+import io.stratagraph.query.plan.PlanNode.Branch;
+import io.stratagraph.query.plan.PlanNode.ChooseByEdgeOrder;
 import io.stratagraph.query.plan.PlanNode.Compute;
+import io.stratagraph.query.plan.PlanNode.Endpoint;
 import io.stratagraph.query.plan.PlanNode.Expand;
 import io.stratagraph.query.plan.PlanNode.ReadProperties;
 import io.stratagraph.query.plan.PlanNode.Reduce;
+import io.stratagraph.query.plan.PlanNode.Selector;
 import io.stratagraph.query.plan.PlanNode.Unfold;
 import io.stratagraph.query.plan.value.PropertyView;
 import io.stratagraph.query.plan.value.Reduction;
+import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 
-/** Lets storage reduce {@code outE().values(key)} where only the sum, mean, minimum or maximum of the values is used. */
+/** Lets storage reduce {@code outE().values(key)} where only the sum, mean, minimum or maximum of the values is used. If
+ * the edges are sorted by that key, a minimum or a maximum takes only the edge at that end of the list.
+ */
 final class SummaryRule {
     private static final Set<String> NUMERIC_REDUCTIONS = Set.of("sum", "mean", "min", "max");
 
@@ -21,39 +31,85 @@ final class SummaryRule {
 
     static void summarizeEdges(List<PlanNode> plan) {
         for (int index = 0; index + 2 < plan.size(); index++) {
+            Set<Reduction> reductions = EnumSet.noneOf(Reduction.class);
             if (plan.get(index) instanceof Expand expand
                     && expand.getQuery().output() == AdjacencyQuery.Output.EDGES
                     && plan.get(index + 1) instanceof ReadProperties read
                     && read.view() == PropertyView.VALUES
                     && read.keys().size() == 1
-                    && reducesNumbers(plan.subList(index + 2, plan.size()))) {
+                    && reducesNumbers(plan.subList(index + 2, plan.size()), reductions)) {
                 ExpansionDraft draft = new ExpansionDraft(expand);
                 draft.output = AdjacencyQuery.Output.COUNT;
                 draft.keys = read.keys();
-                plan.set(index, draft.toNode());
+                boolean usesOnlyExtremes = !reductions.isEmpty()
+                        && Set.of(Reduction.MIN, Reduction.MAX).containsAll(reductions);
+                plan.set(
+                        index,
+                        usesOnlyExtremes && LookupRules.readsWholeLists(expand)
+                                ? planExtremes(draft.toNode(), read, reductions)
+                                : draft.toNode());
                 plan.remove(index + 1);
             }
         }
     }
 
-    /** Returns whether the inputs of the non-empty {@code plan} reach nothing but numeric reductions. */
-    private static boolean reducesNumbers(List<PlanNode> plan) {
-        if (!(plan.getFirst() instanceof Reduce reduce)) {
+    private static PlanNode planExtremes(Expand summary, ReadProperties read, Set<Reduction> reductions) {
+        List<List<PlanNode>> ends = new ArrayList<>();
+        for (AdjacencyQuery list : summary.queries()) {
+            for (Reduction reduction : reductions) {
+                PropertyOrder order = new PropertyOrder(read.keys().getFirst(), reduction == Reduction.MAX);
+                AdjacencyQuery firstEdge = new AdjacencyQuery(
+                        list.direction(),
+                        list.labels(),
+                        null,
+                        list.filters(),
+                        order,
+                        1,
+                        AdjacencyQuery.Output.EDGES,
+                        read.keys());
+                // NaN sorts after every number, and is the maximum only without one.
+                Selector isNaN = new Selector(
+                        List.of(read),
+                        value -> value instanceof Number number && Double.isNaN(number.doubleValue()) ? 1 : 0);
+                List<PlanNode> wholeList =
+                        List.of(new Endpoint(list.direction()), new Expand(List.of(list), false, null));
+                ends.add(List.of(
+                        new Expand(List.of(firstEdge), false, null),
+                        new Branch(isNaN, List.of(List.of(read), wholeList), false)));
+            }
+        }
+        return new ChooseByEdgeOrder(
+                summary.getQuery().labels(),
+                read.keys().getFirst(),
+                ends.size() == 1 ? ends.getFirst() : List.of(new Branch(null, ends, false)),
+                List.of(summary));
+    }
+
+    /** Returns whether the inputs of the non-empty {@code plan} reach nothing but numeric reductions, and adds those to {@code reductions}. */
+    private static boolean reducesNumbers(List<PlanNode> plan, Set<Reduction> reductions) {
+        if (!(plan.getFirst() instanceof Reduce reduce) || reduce.reduction() == Reduction.COUNT) {
             return false;
         }
-        return reduce.reduction() == Reduction.FOLD
-                ? reducesList(plan.subList(1, plan.size()))
-                : reduce.reduction() != Reduction.COUNT;
+        if (reduce.reduction() == Reduction.FOLD) {
+            return reducesList(plan.subList(1, plan.size()), reductions);
+        }
+        reductions.add(reduce.reduction());
+        return true;
     }
 
     /** Returns whether {@code plan} takes a list, and ignores it or reduces its items numerically. */
-    private static boolean reducesList(List<PlanNode> plan) {
+    private static boolean reducesList(List<PlanNode> plan, Set<Reduction> reductions) {
         return !plan.isEmpty()
                 && switch (plan.getFirst()) {
-                    case Compute compute ->
-                        compute.name().equals("constant") || NUMERIC_REDUCTIONS.contains(compute.name());
-                    case Unfold _ -> plan.size() > 1 && reducesNumbers(plan.subList(1, plan.size()));
-                    case Apply apply -> apply.children().stream().allMatch(SummaryRule::reducesList);
+                    case Compute compute
+                    when NUMERIC_REDUCTIONS.contains(compute.name()) ->
+                        reducesNumbers(
+                                List.of(new Reduce(
+                                        Reduction.valueOf(compute.name().toUpperCase(Locale.ROOT)))),
+                                reductions);
+                    case Compute compute -> compute.name().equals("constant");
+                    case Unfold _ -> plan.size() > 1 && reducesNumbers(plan.subList(1, plan.size()), reductions);
+                    case Apply apply -> apply.children().stream().allMatch(child -> reducesList(child, reductions));
                     default -> false;
                 };
     }

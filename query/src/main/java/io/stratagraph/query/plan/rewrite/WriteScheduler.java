@@ -176,7 +176,10 @@ final class WriteScheduler {
                 (has.testsExistence() && changes.contains(VERTICES))
                         || overlaps(has.filter().getTestedKeys(), changes);
             case Search search ->
-                changes.contains(VERTICES) || overlaps(search.filter().getTestedKeys(), changes);
+                changes.contains(VERTICES)
+                        || overlaps(search.filter().getTestedKeys(), changes)
+                        || search.correlations().stream().anyMatch(correlation -> changes.contains(correlation.key()))
+                        || (!search.disjunctions().isEmpty() && !changes.isEmpty());
             case ReadProperties read -> overlaps(read.getDemand(), changes);
             case Expand expand -> {
                 AdjacencyQuery query = expand.getQuery();
@@ -185,6 +188,10 @@ final class WriteScheduler {
                         || overlaps(new ExpansionDraft(expand).filter.getTestedKeys(), changes)
                         || (query.order() != null
                                 && changes.contains(query.order().key()))
+                        || expand.endConditions().stream()
+                                .anyMatch(condition -> condition.filter().needsRecord()
+                                        && (changes.contains(VERTICES)
+                                                || overlaps(condition.filter().getTestedKeys(), changes)))
                         || (expand.bound() != null
                                 && changes.contains(expand.bound().key()));
             }

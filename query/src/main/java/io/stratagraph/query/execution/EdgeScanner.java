@@ -1,0 +1,61 @@
+package io.stratagraph.query.execution;
+
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.query.plan.ElementFilter;
+import io.stratagraph.query.plan.PlanNode.EdgeScan;
+import io.stratagraph.query.plan.PlanNode.Expand;
+import io.stratagraph.query.plan.PlanNode.Search;
+import io.stratagraph.query.plan.rewrite.PushdownRules;
+import io.stratagraph.query.plan.value.EdgeValue;
+import io.stratagraph.transaction.GraphReader;
+import io.stratagraph.transaction.VertexSearch;
+import io.stratagraph.transaction.read.Page;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** {@code E()} with a filter. */
+final class EdgeScanner {
+    private EdgeScanner() {}
+
+    static Operator createOperator(Scope scope, EdgeScan node, Operator input) {
+        ElementFilter filter = node.filter();
+        // A write transaction must validate the scan itself, which also fails g.tx() if an edge was added since its
+        // snapshot.
+        if (node.isCounted() && filter.filters().isEmpty() && scope.context.transaction.isReadOnly()) {
+            Expand count =
+                    PushdownRules.createExpansion(List.of(Direction.OUT), filter.labels(), AdjacencyQuery.Output.COUNT);
+            return Operators.createPipeline(scope, List.of(Search.ALL, count), input);
+        }
+        return new WindowOperator(
+                scope,
+                input,
+                window -> new PageOperator(
+                        scope,
+                        window,
+                        scanEdges(scope.context.transaction.getReader(), filter).thenApply(List::of),
+                        _ -> {}));
+    }
+
+    private static CompletableFuture<Page<Object>> scanEdges(GraphReader reader, ElementFilter filter) {
+        return reader.scanEdgesWithoutGuard(filter.labels(), filter.filters())
+                .thenApply(page -> guardCreation(reader, filter, page)
+                        .mapPages(edges -> edges.stream()
+                                .<Object>map(edge -> new EdgeValue(edge, Direction.IN))
+                                .toList()));
+    }
+
+    /** A scan of {@code g.tx()} may be the look-up of an upsert. */
+    private static Page<EdgeRecord> guardCreation(GraphReader reader, ElementFilter filter, Page<EdgeRecord> page) {
+        if (VertexSearch.mayPrecedeCreation(
+                new VertexQuery(filter.labels(), filter.filters(), true, null),
+                () -> !page.items().isEmpty() || page.hasNext())) {
+            reader.registerEdgeSearch(filter.labels(), filter.filters());
+        }
+        return page.items().isEmpty() && page.hasNext()
+                ? new Page<>(page.items(), () -> page.readNext().thenApply(next -> guardCreation(reader, filter, next)))
+                : page;
+    }
+}

@@ -1,0 +1,177 @@
+package io.stratagraph.query.execution;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.PropertyOrder;
+import io.stratagraph.query.execution.batch.TraverserBatch;
+import io.stratagraph.query.plan.CursorConditions;
+import io.stratagraph.query.plan.ElementFilter;
+import io.stratagraph.query.plan.KeyDemand;
+import io.stratagraph.query.plan.PlanNode;
+import io.stratagraph.query.plan.PlanNode.Expand;
+import io.stratagraph.query.plan.PlanNode.Filter;
+import io.stratagraph.query.plan.PlanNode.Label;
+import io.stratagraph.query.plan.PlanNode.OrderedRead;
+import io.stratagraph.query.plan.PlanNode.Search;
+import io.stratagraph.query.plan.Plans;
+import io.stratagraph.query.plan.ReadOrder;
+import io.stratagraph.query.plan.value.EdgeValue;
+import io.stratagraph.transaction.GraphReader;
+import io.stratagraph.transaction.VertexSearch;
+import io.stratagraph.transaction.search.SearchOrder;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the {@link OrderedSource} of an {@link OrderedRead}, and runs an {@link IncrementalSort} of it for each row. */
+final class OrderedReadStep implements WindowOperator.Step {
+    /** Each row has round trips of its own, so more rows than this read their whole lists together. */
+    private static final int MAX_EDGE_LIST_COUNT = 16;
+
+    private final Scope scope;
+    private final OrderedRead node;
+    private final GraphReader reader;
+
+    /** The conditions on the elements of the source themselves. */
+    private final List<PlanNode> filters;
+
+    OrderedReadStep(Scope scope, OrderedRead node) {
+        this.scope = scope;
+        this.node = node;
+        this.reader = scope.context.transaction.getReader();
+        this.filters = node.steps().stream()
+                .filter(step -> !(step instanceof Label))
+                .takeWhile(Filter.class::isInstance)
+                .toList();
+    }
+
+    /** Names what supplies the order, for {@code explain()}. */
+    String describeAccessPath() {
+        if (node.source() instanceof Search search && node.order().key() != null) {
+            VertexSearch ordered = planSearch(createSearchStep(search), search);
+            return ordered == null ? "unordered" : ordered.getDescription();
+        }
+        return openSource(ElementId.of(0)) == null
+                ? "unordered"
+                : node.source() instanceof Search ? "consecutive ids" : "edge order";
+    }
+
+    @Override
+    public int getMaxWindowSize(boolean isDemandBounded) {
+        return node.source() instanceof Search ? 1 : TraverserBatch.MAX_SIZE;
+    }
+
+    @Override
+    public Operator openWindow(TraverserBatch window) {
+        TraverserBatch inputs = window.splitIntoInvocations();
+        List<Operator> sorts = new ArrayList<>();
+        for (int row = 0; row < window.size() && window.size() <= MAX_EDGE_LIST_COUNT; row++) {
+            OrderedSource source = openSource(window.findVertexId(row));
+            if (source != null) {
+                sorts.add(new IncrementalSort(scope, node, source, inputs.getRow(row)));
+            }
+        }
+        Operator results = sorts.size() == window.size()
+                ? new UnionOperator(sorts, false, true)
+                : ChildRun.startOrdered(scope, node.listNodes(), inputs, window.size());
+        return demand -> {
+            TraverserBatch rows = results.poll(row -> demand.getRowCount(window.getInvocation(row)));
+            return rows == null || rows.isEmpty() ? rows : ChildRun.restoreInvocations(rows, window, true);
+        };
+    }
+
+    /** Returns null if nothing supplies the order, or another access path is likely to cost less. It reads nothing yet. */
+    private @Nullable OrderedSource openSource(@Nullable ElementId input) {
+        if (!(node.source() instanceof Search search)) {
+            return input == null ? null : openEdges((Expand) node.source(), input);
+        }
+        SearchStep step = createSearchStep(search);
+        String key = node.order().key();
+        if (key == null) {
+            Long firstId = ConsecutiveIdSource.findFirstId(
+                    search.filter().idTests(), node.order().descending());
+            // In g.tx(), only a search fails if its result has changed since the snapshot.
+            return firstId == null || !step.planSearch().isScan() || scope.context.graph.validatesResults()
+                    ? null
+                    : new ConsecutiveIdSource(scope, step, firstId, node.order().descending());
+        }
+        VertexSearch ordered = planSearch(step, search);
+        if (ordered == null) {
+            return null;
+        }
+        PagedSource<VertexRecord> source = new PagedSource<>(
+                count -> step.findRecords(ordered, count),
+                record ->
+                        record.getValues(key).stream().map(PropertyValue::value).toList(),
+                records -> {
+                    scope.context.graph.getRecordCache().startRead();
+                    return step.convertRecords(records);
+                },
+                Objects.requireNonNull(ordered.findOrder()).ties()
+                        == node.order().ties());
+        ordered.setPageSizes(source::getRequestedCount);
+        return source;
+    }
+
+    private SearchStep createSearchStep(Search search) {
+        String key = node.order().key();
+        return key == null
+                ? new SearchStep(scope, search)
+                : new SearchStep(
+                        scope,
+                        search.withFilter(
+                                search.filter().intersect(ElementFilter.ofPushdown(List.of(), findBounds(key)))),
+                        new KeyDemand(true, List.of(key)));
+    }
+
+    private List<PropertyFilter> findBounds(String key) {
+        return Stream.ofNullable(
+                        CursorConditions.findBound(filters, key, node.order().descending()))
+                .toList();
+    }
+
+    private @Nullable VertexSearch planSearch(SearchStep step, Search search) {
+        ReadOrder order = node.order();
+        String key = Objects.requireNonNull(order.key());
+        SearchOrder searchOrder = new SearchOrder(
+                new PropertyOrder(key, order.descending()),
+                order.acceptsSeveralValues(),
+                Objects.requireNonNullElse(order.ties(), SearchOrder.Ties.STORED),
+                CursorConditions.findCursor(search.filter(), filters, key));
+        return reader.planOrderedSearch(step.getQuery(), searchOrder, search.disjunctions());
+    }
+
+    private @Nullable OrderedSource openEdges(Expand expand, ElementId vertex) {
+        AdjacencyQuery query = expand.getQuery();
+        String key = Objects.requireNonNull(node.order().key());
+        if (!reader.hasEdgeOrder(query.labels(), key)
+                || reader.hasSnapshotIsolation()
+                || PairSeekStep.canSeek(scope, expand)) {
+            return null;
+        }
+        AdjacencyQuery ordered = new AdjacencyQuery(
+                query.direction(),
+                query.labels(),
+                null,
+                Plans.concatenate(query.filters(), findBounds(key)),
+                new PropertyOrder(key, node.order().descending()),
+                AdjacencyQuery.NO_LIMIT,
+                query.output(),
+                query.propertyKeys());
+        return new PagedSource<Object>(
+                _ -> scope.context
+                        .graph
+                        .getAdjacency()
+                        .readUncached(List.of(vertex), ordered)
+                        .thenApply(List::getFirst),
+                edge -> Collections.singletonList(((EdgeValue) edge).findProperty(key)),
+                edges -> edges,
+                node.order().ties() != null);
+    }
+}
