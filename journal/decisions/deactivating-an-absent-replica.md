@@ -1,6 +1,6 @@
 # One machine is down, and a second reboots
 
-**Verdict: the idea is safe in the model, with four rules. It is not built, and it has a cost in availability.**
+**Verdict: the idea is safe in the model, with four rules. It is built under feature version 4, and it has a cost in availability.**
 
 ## Problem
 
@@ -12,7 +12,7 @@ is possible, although two intact replicas run. During a zone outage, any reboot 
 While A and B run, they commit an entry that deactivates the absent C. It lists an incarnation that no process has, so the rule for [replaced processes](replaced-processes.md) already keeps
 C from counting. Every later commit then needs both A and B, so whichever of them stays active has a complete log. The two can hold a **pair election**: a unanimous election that omits C.
 
-The model extends that of resumed and replaced processes. Only one node loses data or has a second process, and any may reboot. Each rule has a counterexample without it:
+The [model](../../verification/models/check_single_reboot.py) extends that of resumed and replaced processes. Only one node loses data or has a second process, and any may reboot. Each rule has a counterexample without it:
 
 | Rule | Without it |
 | --- | --- |
@@ -47,6 +47,22 @@ The model has three fixed voters, and no membership changes, snapshots, timestam
   option "demote a silent voter, for availability" that the Raft core rejected. So deactivate only after a long silence, such as 30 s, after which C has probably rebooted or died.
 - **Two faults do more harm.** With second processes of both A and B, each first process wins a pair election with the other's copy. That is beyond P1, and today's rules fail there too, but only with the vote of C.
 
-## Before it is built
+## What was built
 
-Extend the model with a replica's move, since a repair begins 45 s after C's silence, and with the confirmations of timestamps. The entry and the new kind of election need a feature version.
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| How does a rebooted candidate know that the deactivation is committed? | A second entry, which a leader appends only after the first is committed. They list the incarnations -1 and -2, so no format changes, and snapshots carry them | The commit index is not stored. The applied index can be far behind after a power loss, and the rebooted replica often has the longer log |
+| Does a pair election end the recovery epoch? | No: within P1 it loses nothing | That would abort every open transaction, and wait for every partition |
+| When? | After 30 s without a response to the current leader | 40 s. The simulator showed that the balancing of leaders after a failure starts the count again, up to 10 s later: 3 of 400 seeds had a partition without a deactivation after 43 s |
+| Which groups? | Those with exactly three voters | Four voters, as between the two steps of a move, need three of three in the same way. That is not modelled, and lasts a moment |
+| Can C replace A if its process never ended? | No | After B and C commit without A, A and a B with an empty disk would still hold a pair election |
+
+Two parts are argued, and not modelled:
+
+- **Membership changes.** Every configuration that is one change away from {A, B, C} still needs the active one of the pair for a commit, while C does not count. A second change needs the first to be committed, so that replica has it.
+- **Timestamps.** A grant lists the incarnation that its leader's log has for each voter, and -1 and -2 match no response. A leader that lacks the deactivation was replaced in an election of two active voters, so one of any two reports a higher term.
+
+## Tests
+
+`DeactivationTest` scripts the traces of the rules, and catches four deliberate bugs. `RandomFaultsTest` deactivates every unresponsive voter at once, amid membership changes, old and empty disks and power losses.
+One simulator seed in eight has a minute's outage, then reboots, old and empty disks or second processes of another node, and the first node's return amid random faults.

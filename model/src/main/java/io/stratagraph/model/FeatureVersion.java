@@ -48,6 +48,11 @@ public enum FeatureVersion {
         return includes(ONLINE_GROWTH);
     }
 
+    /** Returns whether two replicas may deactivate an absent third, and then elect a leader without it. */
+    public boolean hasDeactivation() {
+        return includes(ONLINE_GROWTH);
+    }
+
     /** Returns whether front servers may follow the change streams of partitions. */
     public boolean hasChangeStream() {
         return includes(ONLINE_GROWTH);

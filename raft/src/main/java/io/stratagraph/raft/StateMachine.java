@@ -1,5 +1,7 @@
 package io.stratagraph.raft;
 
+import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -8,6 +10,9 @@ import java.util.concurrent.CompletableFuture;
  * <p>Callbacks may call {@link RaftGroup#propose}.
  */
 public interface StateMachine {
+    /** A voter that has been silent for this long has probably rebooted or died, and would have to rejoin anyway. */
+    Duration DEACTIVATION_DELAY = Duration.ofSeconds(30);
+
     /**
      * Returns the highest applied index whose effects survive a crash, or 0 for an empty state. When the group is
      * opened, the state must reflect exactly the entries through this index. The log is truncated only behind it.
@@ -59,6 +64,14 @@ public interface StateMachine {
      */
     default boolean defersResume() {
         return false;
+    }
+
+    /**
+     * Returns the silence after which two of three voters deactivate the third, or empty for never. The two then survive
+     * a reboot of either, but the third cannot replace one of them until it has returned and caught up.
+     */
+    default Optional<Duration> findDeactivationDelay() {
+        return Optional.empty();
     }
 
     /** This replica leads {@code term} and has applied every entry of earlier terms. */

@@ -5,8 +5,10 @@ import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.WriteBatch;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -21,6 +23,7 @@ final class HashChainStateMachine implements StateMachine {
         final Map<Long, String> leadersByTerm = new TreeMap<>();
         final Set<Long> reportedEpochs = new TreeSet<>();
         int installCount;
+        Optional<Duration> deactivationDelay = Optional.empty();
     }
 
     private final String nodeName;
@@ -65,6 +68,11 @@ final class HashChainStateMachine implements StateMachine {
 
     void deleteState() {
         snapshots.deleteState();
+    }
+
+    @Override
+    public Optional<Duration> findDeactivationDelay() {
+        return history.deactivationDelay;
     }
 
     @Override

@@ -11,10 +11,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +39,15 @@ class RandomFaultsTest {
         assertThat(installCount).as("snapshots installed").isPositive();
     }
 
+    /** Even seeds have three voters. */
+    @Test
+    void keepsAppliedEntriesAndConvergesWhileSilentVotersAreDeactivated() {
+        long firstSeed = Long.getLong("raft.firstSeed", 1);
+        for (long seed = firstSeed; seed < firstSeed + Long.getLong("raft.seedCount", 60); seed++) {
+            new Scenario(2 * seed).deactivateSilentVoters().run();
+        }
+    }
+
     @Test
     void replaysSeedExactly() {
         assertThat(new Scenario(7).run().simulation.getDigest())
@@ -53,6 +64,8 @@ class RandomFaultsTest {
         /** Nodes that lost data and are not yet active in every group. Always a minority of the voters. */
         private final List<Member> damagedMembers = new ArrayList<>();
 
+        private @Nullable Member absentMember;
+
         Scenario(long seed) {
             int voterCount = seed % 2 == 0 ? 3 : 5;
             hasSpareNodes = seed % 4 >= 2;
@@ -60,6 +73,13 @@ class RandomFaultsTest {
                     seed, voterCount + (hasSpareNodes ? 2 : 0), voterCount, GROUP_COUNT, RaftOptions.MINIMAL);
             simulation = cluster.simulation;
             random = simulation.getRandom();
+        }
+
+        /** Isolates one node at a time, for so long that the others often deactivate it. */
+        Scenario deactivateSilentVoters() {
+            cluster.histories.forEach(history -> history.deactivationDelay = Optional.of(Duration.ZERO));
+            absentMember = pickMember();
+            return this;
         }
 
         SimulatedRaftCluster run() {
@@ -79,6 +99,10 @@ class RandomFaultsTest {
                 }
                 if (random.nextInt(50) == 0) {
                     simulation.getNetwork().heal();
+                }
+                if (absentMember != null) {
+                    absentMember = random.nextInt(200) == 0 ? pickMember() : absentMember;
+                    simulation.getNetwork().isolate(absentMember.node);
                 }
                 simulation.runFor(Duration.ofNanos(random.nextLong(40_000_000)));
             }

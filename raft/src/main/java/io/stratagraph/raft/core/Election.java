@@ -1,10 +1,13 @@
 package io.stratagraph.raft.core;
 
 import io.stratagraph.raft.GroupConfiguration;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tally of one pre-vote or vote.
@@ -20,6 +23,8 @@ final class Election {
         MAJORITY,
         /** The required incarnations, of which so many are intact that every majority includes one. */
         UNANIMOUS,
+        /** The two required incarnations, of which one is active. The third voter has a {@link Deactivation}. */
+        PAIR,
         /** The required incarnations, whose logs are all empty: the first election of a new group. */
         CREATION,
         /** The required incarnations, whatever their logs hold: the operator has accepted data loss. */
@@ -65,6 +70,16 @@ final class Election {
     /** Returns the vote that follows this pre-vote, which requires every incarnation that has granted it. */
     Election createUnanimousVote(Kind voteKind, int skippedTermCount) {
         return new Election(voteKind, term + skippedTermCount, false, configuration, getGrantedIncarnations());
+    }
+
+    /** Returns the vote that follows this pre-vote if both of {@code pair} have granted it and one is active, or null. */
+    @Nullable
+    Election tryCreatePairVote(List<String> pair) {
+        Map<String, Long> incarnations = getGrantedIncarnations();
+        incarnations.keySet().retainAll(pair);
+        return incarnations.size() == pair.size() && hasActiveVoter(pair)
+                ? new Election(Kind.PAIR, term, false, configuration, incarnations)
+                : null;
     }
 
     Kind getKind() {
@@ -114,6 +129,11 @@ final class Election {
         return grants.values().stream().filter(Grant::isActive).count() >= configuration.getMajoritySize();
     }
 
+    /** Returns whether the winner may lack committed entries, because old disks may have decided the election. */
+    boolean mayLoseEntries() {
+        return kind != Kind.PAIR && !hasActiveMajority();
+    }
+
     /** Returns true if the voters that are absent or not intact are a majority, which may have committed entries. */
     boolean isMajorityLost() {
         long intactCount = grants.values().stream().filter(Grant::isIntact).count();
@@ -125,7 +145,12 @@ final class Election {
         return switch (kind) {
             case MAJORITY -> hasActiveMajority();
             case UNANIMOUS -> isComplete && !isMajorityLost();
+            case PAIR -> isComplete && hasActiveVoter(requiredIncarnations.keySet());
             case CREATION, DATA_LOSS -> isComplete;
         };
+    }
+
+    private boolean hasActiveVoter(Collection<String> voters) {
+        return voters.stream().map(grants::get).anyMatch(grant -> grant != null && grant.isActive());
     }
 }

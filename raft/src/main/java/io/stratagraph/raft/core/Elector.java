@@ -274,7 +274,7 @@ final class Elector {
 
     private void startVote(Election vote) {
         replica.observeTerm(vote.getTerm());
-        replica.completeResume("all voters have granted its pre-vote");
+        replica.completeResume("it has won its pre-vote");
         election = vote;
         lastContact = null;
         preVoteAttemptCount = 0;
@@ -330,9 +330,18 @@ final class Elector {
             }
         } else if (replica.isActive() && current.hasActiveMajority()) {
             startVote(Election.createMajorityVote(current.getTerm(), replica.getConfiguration()));
-        } else {
+        } else if (!tryStartPairVote(current)) {
             startUnanimousVoteIfComplete(current);
         }
+    }
+
+    private boolean tryStartPairVote(Election preVote) {
+        List<String> pair = Deactivation.findPair(replica.getConfiguration(), replica.getIncarnations());
+        Election vote = pair.contains(replica.getName()) ? preVote.tryCreatePairVote(pair) : null;
+        if (vote != null) {
+            startVote(vote);
+        }
+        return vote != null;
     }
 
     /** A consent never helps to create a group, since the omitted voter may be the only one that knows it exists. */

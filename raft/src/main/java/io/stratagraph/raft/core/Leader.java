@@ -15,6 +15,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The leader role for one term: pipelined replication, commit, rejoin of restarted followers, check-quorum and
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * but only to replicate its log and transfer the leadership.
  */
 public final class Leader {
+    private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
 
     private final Replica replica;
     private final ReplicaLog log;
@@ -82,7 +85,7 @@ public final class Leader {
         if (election.getKind() != Election.Kind.MAJORITY) {
             Map<String, Long> incarnations = new TreeMap<>(election.getRequiredIncarnations());
             incarnations.put(replica.getName(), replica.getIncarnation());
-            activation = new Activation(incarnations, !election.hasActiveMajority());
+            activation = new Activation(incarnations, election.mayLoseEntries());
         }
         boolean hasConfiguration = firstIndex == 1 || election.getKind() == Election.Kind.DATA_LOSS;
         appendEntry(LogEntry.createInternal(term, hasConfiguration ? election.getConfiguration() : null, activation));
@@ -266,6 +269,9 @@ public final class Leader {
                                 || follower.matchIndex < replica.getCommitIndex());
             }
             startSnapshotIfNeeded(follower);
+            if (!isResponsive(follower)) {
+                deactivateIfAbsent(follower);
+            }
         }
         if (transferTarget != null && ++transferTicks > Timing.TRANSFER_TICKS) {
             transferTarget = null;
@@ -417,6 +423,30 @@ public final class Leader {
             follower.isRebuilding = true;
             follower.snapshotIndex = replica.getAppliedIndex();
             effects.sendSnapshot(this, follower.name);
+        }
+    }
+
+    private void deactivateIfAbsent(Progress follower) {
+        GroupConfiguration configuration = replica.getConfiguration();
+        if (follower.ticksSinceResponse < effects.getDeactivationTicks()
+                || !Deactivation.appliesTo(configuration)
+                || !configuration.isVoter(follower.name)
+                || isTransferring()
+                || !canChangeConfiguration()
+                || !hasMajority(configuration, replica.isActive(), other -> other.isActive && isResponsive(other))) {
+            return;
+        }
+        Activation entry =
+                Deactivation.findNextEntry(replica.getIncarnations(), follower.name, replica.getCommitIndex());
+        if (entry != null) {
+            follower.deactivate();
+            appendEntry(LogEntry.createInternal(term, null, entry));
+            if (!Deactivation.findPair(configuration, replica.getIncarnations()).isEmpty()) {
+                LOG.warn(
+                        "Group {} has deactivated the silent voter={}, which counts again once it has caught up",
+                        replica.getGroupId(),
+                        follower.name);
+            }
         }
     }
 

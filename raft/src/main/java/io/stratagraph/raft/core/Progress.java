@@ -68,8 +68,13 @@ final class Progress {
         incarnation = newIncarnation;
         matchIndex = 0;
         appliedIndex = 0;
-        isActive = false;
         isStateMissing = false;
+        deactivate();
+    }
+
+    /** Makes the follower count for nothing until a new entry lists it. */
+    void deactivate() {
+        isActive = false;
         activationIndex = 0;
         isElector = false;
     }

@@ -19,6 +19,9 @@ public interface ReplicaEffects {
     /** Returns the ticks to add to a timeout because this node or {@code nodeName} is overloaded. */
     int getOverloadTicks(String nodeName);
 
+    /** Returns the ticks of silence after which a voter gets a {@link Deactivation}, or {@link Integer#MAX_VALUE} for never. */
+    int getDeactivationTicks();
+
     /** Returns a uniformly distributed value in {@code [0, bound)}. */
     int getRandomInt(int bound);
 }

@@ -14,6 +14,7 @@ import io.stratagraph.raft.core.Replica;
 import io.stratagraph.raft.core.ReplicaEffects;
 import io.stratagraph.raft.core.RestartRecord;
 import io.stratagraph.raft.core.SyncedState;
+import io.stratagraph.raft.core.Timing;
 import io.stratagraph.raft.host.RaftMethods.SnapshotFragment;
 import io.stratagraph.raft.host.RaftMethods.SnapshotOffer;
 import io.stratagraph.raft.wal.GroupLog;
@@ -322,6 +323,14 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
     @Override
     public int getOverloadTicks(String nodeName) {
         return host.getOverloadTicks(peerStallTicks.getOrDefault(nodeName, 0), isLeader());
+    }
+
+    @Override
+    public int getDeactivationTicks() {
+        return stateMachine
+                .findDeactivationDelay()
+                .map(delay -> Math.toIntExact(delay.toNanos() / Timing.TICK_NANOS))
+                .orElse(Integer.MAX_VALUE);
     }
 
     @Override

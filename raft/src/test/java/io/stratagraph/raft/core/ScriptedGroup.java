@@ -30,6 +30,7 @@ final class ScriptedGroup {
     private final Map<EpochIndex, LogEntry> committedEntries = new HashMap<>();
     private final SplittableRandom random = new SplittableRandom(1);
     private long lastIncarnation;
+    private int deactivationTicks = Integer.MAX_VALUE;
 
     /** Starts the voters and lets the first one win the first election. */
     ScriptedGroup(String names) {
@@ -45,6 +46,10 @@ final class ScriptedGroup {
 
     static ScriptedGroup createWithoutLeader(String names) {
         return new ScriptedGroup(splitNames(names));
+    }
+
+    void setDeactivationTicks(int ticks) {
+        deactivationTicks = ticks;
     }
 
     ReplicaProcess getProcess(String name) {
@@ -194,6 +199,11 @@ final class ScriptedGroup {
         @Override
         public int getOverloadTicks(String nodeName) {
             return 0;
+        }
+
+        @Override
+        public int getDeactivationTicks() {
+            return deactivationTicks;
         }
 
         @Override

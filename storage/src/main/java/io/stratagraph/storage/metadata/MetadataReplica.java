@@ -14,6 +14,7 @@ import io.stratagraph.runtime.WriteBatch;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -143,6 +144,11 @@ final class MetadataReplica implements StateMachine {
     @Override
     public boolean defersResume() {
         return true;
+    }
+
+    @Override
+    public Optional<Duration> findDeactivationDelay() {
+        return state.map().featureVersion().hasDeactivation() ? Optional.of(DEACTIVATION_DELAY) : Optional.empty();
     }
 
     @Override

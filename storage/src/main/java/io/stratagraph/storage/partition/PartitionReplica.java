@@ -20,8 +20,10 @@ import io.stratagraph.storage.partition.state.PartitionKeys;
 import io.stratagraph.storage.partition.state.PartitionState;
 import io.stratagraph.storage.partition.state.StateWriter;
 import io.stratagraph.storage.partition.state.TimestampSamples;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -172,6 +174,13 @@ final class PartitionReplica implements StateMachine {
     public boolean isReadyToApply() {
         // A snapshot holds the state as of openSnapshot, so nothing is applied until that state has been captured.
         return loaded != null && !loaded.writer.isCapturePending();
+    }
+
+    @Override
+    public Optional<Duration> findDeactivationDelay() {
+        return loaded != null && loaded.state.getFeatureVersion().hasDeactivation()
+                ? Optional.of(DEACTIVATION_DELAY)
+                : Optional.empty();
     }
 
     @Override

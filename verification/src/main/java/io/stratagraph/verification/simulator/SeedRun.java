@@ -9,6 +9,7 @@ import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
 import io.stratagraph.verification.simulator.cluster.SimulatedLayout;
 import io.stratagraph.verification.simulator.cluster.SlotTables;
 import io.stratagraph.verification.simulator.fault.FaultInjector;
+import io.stratagraph.verification.simulator.fault.LongOutage;
 import io.stratagraph.verification.simulator.fault.PartialFailure;
 import io.stratagraph.verification.simulator.fault.PermanentOutage;
 import io.stratagraph.verification.simulator.history.Baseline;
@@ -59,6 +60,8 @@ public final class SeedRun {
     private static final int MAX_BURST_SIZE = 10;
     private static final int UPGRADE_SEED_INTERVAL = 8;
     private static final int PARTIAL_FAILURE_SEED_INTERVAL = 5;
+    private static final int LONG_OUTAGE_SEED_INTERVAL = 8;
+    private static final int MIN_FAULT_PERIOD_MILLIS = 2000;
     private static final int ADAPTATION_REQUEST_COUNT = 100;
     private static final Duration ADAPTATION_PERIOD = Duration.ofSeconds(10);
     private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
@@ -149,6 +152,11 @@ public final class SeedRun {
             log.accept("phase: rolling upgrade");
             upgrade.restartNodes(this::sendRandomRequest, Duration.ofSeconds(3));
         }
+        if (upgrade == null && !losesMajority && random.nextInt(LONG_OUTAGE_SEED_INTERVAL) == 0) {
+            log.accept("phase: long outage");
+            Runnable endOutage = new LongOutage(cluster, this::sendRandomRequest, log).run(this::waitUntilServing);
+            simulation.schedule(random.nextLong(MIN_FAULT_PERIOD_MILLIS * 1_000_000L), endOutage);
+        }
         FaultInjector faults = runWithFaults();
         log.accept("phase: recovery");
         cluster.waitUntilEmpty("these requests have not ended", RECOVERY_TIMEOUT, clients::getRunningRequests);
@@ -192,7 +200,7 @@ public final class SeedRun {
 
     private FaultInjector runWithFaults() {
         log.accept("phase: faults");
-        Duration period = Duration.ofMillis(random.nextInt(2000, 8000));
+        Duration period = Duration.ofMillis(random.nextInt(MIN_FAULT_PERIOD_MILLIS, 8000));
         FaultInjector faults = new FaultInjector(cluster, true, line -> log.accept("fault: " + line));
         faults.scheduleFaults(random.nextInt(MIN_FAULT_COUNT, MAX_FAULT_COUNT + 1), period);
         for (int burst = 0; burst < BURST_COUNT; burst++) {
