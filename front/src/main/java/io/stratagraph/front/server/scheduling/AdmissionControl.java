@@ -8,7 +8,7 @@ import org.slf4j.LoggerFactory;
  * Decides whether a lane starts another request. Performs no I/O.
  *
  * <p>Overload is a queue delay that stays above its target for a whole window, so a burst or one pause
- * refuses nothing. Each such window lowers the limit on requests in progress, in proportion to the excess delay, and each
+ * refuses nothing, and neither does a backlog within the {@link BacklogAllowance}. Each further such window lowers the limit on requests in progress, in proportion to the excess delay, and each
  * other window raises it. While it sheds, the mean delay of a window counts. Unlike a rate, that limit admits a request whenever one ends, so the bottleneck stays busy. See
  * journal/decisions/front-admission.md.
  */
@@ -72,6 +72,8 @@ public final class AdmissionControl {
             this.limitShare = limitShare;
         }
     }
+
+    private final BacklogAllowance allowance = new BacklogAllowance();
 
     /** {@code MIN_LIMIT <= limit <= MAX_LIMIT}, and below the latter only while shedding. */
     private int limit = MAX_LIMIT;
@@ -141,8 +143,12 @@ public final class AdmissionControl {
                 // By Little's law, this is the mean duration of a request.
                 updateTargetDelay(
                         requestCount * (nowNanos - windowStartNanos) / (admittedCount - windowStartAdmittedCount));
+                allowance.recordNormalWindow(nowNanos - windowStartNanos, admittedCount - windowStartAdmittedCount);
             }
             limit = (int) Math.min(MAX_LIMIT, limit * (1 + INCREASE_FRACTION));
+            return;
+        }
+        if (limit == MAX_LIMIT && allowance.tryAllowBacklog(nowNanos - windowStartNanos, requestCount)) {
             return;
         }
         double excessFraction = 1 - (double) allowedDelayNanos / windowDelayNanos;

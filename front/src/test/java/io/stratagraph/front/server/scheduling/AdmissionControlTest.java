@@ -85,6 +85,40 @@ class AdmissionControlTest {
         assertThat(refusalCounts).containsOnly(0);
     }
 
+    @ParameterizedTest
+    @CsvSource({"7, 10", "21, 30"})
+    void refusesNothingAfterAnElectionAtSeventyPercentOfThePeak(int offeredRate, int serviceRate) {
+        for (int count = 0; count < 3; count++) {
+            runLoad(10_000, offeredRate, serviceRate, 10);
+            runLoad(700, offeredRate, 0, 10);
+        }
+        runLoad(3_000, offeredRate, serviceRate, 10);
+
+        assertThat(refusalCounts).containsOnly(0);
+    }
+
+    /** One pause in each 4 s takes 6% of the time. */
+    @Test
+    void refusesNothingWhileProcessorTimeIsStolen() {
+        runLoad(10_000, 16, 20, 10);
+        for (int count = 0; count < 10; count++) {
+            runLoad(240, 16, 0, 10);
+            runLoad(3_760, 16, 20, 10);
+        }
+
+        assertThat(refusalCounts).containsOnly(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30, 1500", "12, 4500"})
+    void endsTheAllowanceOfABacklogThatKeepsGrowing(int offeredRate, int durationMillis) {
+        runLoad(10_000, 7, 10, 10);
+
+        runLoad(durationMillis, offeredRate, 10, 10);
+
+        assertThat(getQueueDelayNanos()).isLessThan(100 * MILLISECOND);
+    }
+
     @Test
     void stopsRefusingAfterAnOverloadOnANodeThatAlwaysHasSomeDelay() {
         noiseNanos = 30 * MILLISECOND;
