@@ -82,6 +82,7 @@ public final class AdmissionControl {
     private long admittedCount;
     private long windowStartAdmittedCount;
     private long lastOverloadNanos;
+    private long lastNormalWindowNanos;
     private long windowStartNanos;
     private int sampleCount;
     private long minDelayNanos;
@@ -106,7 +107,9 @@ public final class AdmissionControl {
 
     /** {@code requestCount} leaves out stalled and background requests, so that they keep no other request out. */
     public boolean tryAdmit(long nowNanos, int requestCount, Priority priority) {
-        if (limit < MAX_LIMIT && nowNanos - lastOverloadNanos > RECOVERY_NANOS) {
+        // A lane that was paused has seen no overload, but has not recovered either.
+        long observedNanos = requestCount == 0 ? nowNanos : lastNormalWindowNanos;
+        if (limit < MAX_LIMIT && observedNanos - lastOverloadNanos > RECOVERY_NANOS) {
             LOG.info("The overload has ended");
             limit = MAX_LIMIT;
         }
@@ -145,6 +148,7 @@ public final class AdmissionControl {
                         requestCount * (nowNanos - windowStartNanos) / (admittedCount - windowStartAdmittedCount));
                 allowance.recordNormalWindow(nowNanos - windowStartNanos, admittedCount - windowStartAdmittedCount);
             }
+            lastNormalWindowNanos = nowNanos;
             limit = (int) Math.min(MAX_LIMIT, limit * (1 + INCREASE_FRACTION));
             return;
         }
@@ -164,7 +168,7 @@ public final class AdmissionControl {
                     TimeUnit.NANOSECONDS.toMillis(delayNanos),
                     requestCount);
         }
-        limit = newLimit;
+        limit = Math.min(newLimit, HIDDEN_QUEUE_COUNT);
         lastOverloadNanos = nowNanos;
     }
 

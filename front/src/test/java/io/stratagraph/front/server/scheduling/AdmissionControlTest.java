@@ -146,6 +146,16 @@ class AdmissionControlTest {
     }
 
     @Test
+    void keepsItsLimitAfterAPauseOfTheOverloadedLane() {
+        runLoad(3_000, 30, 10, 10);
+
+        nowNanos += 2_000 * MILLISECOND;
+        runLoad(1, 20_000, 10, 10);
+
+        assertThat(arrivalTimes).hasSizeLessThan(2 * AdmissionControl.BACKLOG_COUNT);
+    }
+
+    @Test
     void boundsAQueueThatReportsNoDelay() {
         reportsDelayAt = _ -> false;
 
