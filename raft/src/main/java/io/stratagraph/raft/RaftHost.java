@@ -25,7 +25,10 @@ public interface RaftHost extends AutoCloseable {
     /** Returns the open replicas in ascending order of group id. */
     List<RaftGroup> getGroups();
 
-    /** Returns for how long the sync of the log that is in progress has been running, or 0 without one. */
+    /**
+     * Returns for how long the sync of the log that is in progress has been running, and at least the mean age of one that
+     * has just ended. A slow disk thus reports the same age whether or not it is always busy.
+     */
     long getSyncAgeNanos();
 
     /** Returns the ids of the groups that have a log on disk, open or not, in ascending order. */

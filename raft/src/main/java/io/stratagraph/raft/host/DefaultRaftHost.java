@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DefaultRaftHost implements RaftHost {
 
+    private static final long RECENT_SYNC_NANOS = 10 * Timing.TICK_NANOS;
     private static final int CHECKPOINT_REQUEST_TICKS = 20;
     private static final int OVERLOAD_TICKS_PER_STALL_TICK = 3;
 
@@ -64,6 +65,8 @@ public final class DefaultRaftHost implements RaftHost {
     private boolean isFlushScheduled;
     private boolean isStopped;
     private long syncStartNanos;
+    private long syncEndNanos;
+    private long lastSyncDurationNanos;
     private boolean isSyncAwaited;
     private boolean isClosed;
 
@@ -133,7 +136,10 @@ public final class DefaultRaftHost implements RaftHost {
 
     @Override
     public long getSyncAgeNanos() {
-        return writeAheadLog.isSyncing() ? loop.getNanos() - syncStartNanos : 0;
+        long nowNanos = loop.getNanos();
+        return Math.max(
+                writeAheadLog.isSyncing() ? nowNanos - syncStartNanos : 0,
+                nowNanos - syncEndNanos < RECENT_SYNC_NANOS ? lastSyncDurationNanos / 2 : 0);
     }
 
     @Override
@@ -235,6 +241,8 @@ public final class DefaultRaftHost implements RaftHost {
         flushGroups();
         if (isSyncAwaited && !writeAheadLog.isSyncing()) {
             isSyncAwaited = false;
+            syncEndNanos = loop.getNanos();
+            lastSyncDurationNanos = syncEndNanos - syncStartNanos;
             pacer.onSyncCompleted();
         }
         boolean hasProposals = !proposalTasks.isEmpty();
