@@ -29,7 +29,7 @@ final class JitCompiler implements AutoCloseable {
     }
 
     /** Returns the number of queued and running compilations. */
-    long countTasks() throws JMException {
+    static long countTasks() throws JMException {
         // The output names each as Class::method.
         return DiagnosticCommands.runCommand("compilerQueue")
                 .lines()

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import javax.management.JMException;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -114,6 +115,7 @@ public final class WarmUp {
         try {
             long requestCount =
                     runInDirectory(dataDirectory, startNanos + getRunLimit().toNanos());
+            waitForCompilers(startNanos + maxDuration.toNanos());
             int expectedCount = role == NodeRole.INDEX ? INDEX_REQUEST_COUNT : MIN_REQUEST_COUNT;
             if (requestCount < expectedCount && isNeeded()) {
                 problem =
@@ -143,7 +145,7 @@ public final class WarmUp {
                 ? Files.createTempDirectory("stratagraph-" + DIRECTORY_NAME)
                 : createEmptyDirectory(dataDirectory.resolve(DIRECTORY_NAME));
         try (LogFilter _ = new LogFilter();
-                JitCompiler compiler = new JitCompiler(role, directory);
+                JitCompiler _ = new JitCompiler(role, directory);
                 PrivateCluster cluster = new PrivateCluster(directory, hasFrontCache, () -> isActive(deadlineNanos))) {
             if (!cluster.start(role)) {
                 return 0;
@@ -160,13 +162,22 @@ public final class WarmUp {
                     scanCount++;
                     cluster.scanGraph();
                 }
-                long taskCount = compiler.countTasks();
+                long taskCount = JitCompiler.countTasks();
                 client.setThrottled(taskCount >= BACKLOG_TASK_COUNT);
                 idleCount += taskCount == 0 && requestCount >= MIN_REQUEST_COUNT ? 1 : 0;
             }
             return client.getSuccessCount();
         } finally {
             PathUtils.deleteDirectory(directory);
+        }
+    }
+
+    /** If clients have ended the sample requests, the node is as slow as before until their requests have been compiled. */
+    private void waitForCompilers(long deadlineNanos) throws InterruptedException, JMException {
+        int idleCount = 0;
+        while (idleCount < IDLE_SAMPLE_COUNT && !isCancelled && hasClients() && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(POLL_INTERVAL);
+            idleCount += JitCompiler.countTasks() == 0 ? 1 : 0;
         }
     }
 
@@ -179,7 +190,11 @@ public final class WarmUp {
     }
 
     private boolean isNeeded() {
-        return !isCancelled && clientRequestCounter.getAsLong() < MAX_CLIENT_REQUEST_COUNT;
+        return !isCancelled && !hasClients();
+    }
+
+    private boolean hasClients() {
+        return clientRequestCounter.getAsLong() >= MAX_CLIENT_REQUEST_COUNT;
     }
 
     /** A process that was killed during its warm-up has left files. */
