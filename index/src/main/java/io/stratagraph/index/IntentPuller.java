@@ -11,6 +11,7 @@ import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.RpcException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -67,6 +68,9 @@ final class IntentPuller {
 
         /** The log does not continue from the applied position of {@code follower}. */
         void onTrimmed(PartitionFollower follower, long logEnd);
+
+        /** {@code follower} has applied the whole log of a retired partition. Returns the followers that replace it. */
+        List<PartitionFollower> onReplaced(PartitionFollower follower, List<Integer> targets);
     }
 
     private static final class Source {
@@ -97,7 +101,7 @@ final class IntentPuller {
     private final ShardStore store;
     private final Listener listener;
     private final IndexMetrics metrics;
-    private final List<Source> sources;
+    private final List<Source> sources = new ArrayList<>();
     private final long epoch;
     private final String replicaName;
 
@@ -134,8 +138,7 @@ final class IntentPuller {
                 .mapToInt(index -> index.getId() + 1)
                 .max()
                 .orElse(0);
-        this.sources =
-                followers.stream().map(follower -> new Source(follower, loop)).toList();
+        followers.forEach(follower -> sources.add(new Source(follower, loop)));
         this.nextRoundNanos = loop.getNanos();
     }
 
@@ -296,9 +299,31 @@ final class IntentPuller {
                     listener.onTrimmed(source.follower, trimmed.logEnd());
                 }
             }
+            case PullResponse.Replaced(List<Integer> targets) -> {
+                if (source.follower.getAppliedPosition() == requestedPosition) {
+                    replaceSource(source, nodeName, targets);
+                }
+            }
             case PullResponse.Unavailable unavailable ->
                 recordFailure(source, nodeName, unavailable.leaderName(), "no leader serves the partition");
         }
+    }
+
+    private void replaceSource(Source source, String nodeName, List<Integer> targets) {
+        if (view.getMap().slots().isServing(source.follower.getPartitionId())) {
+            // A timestamp brings the current map.
+            view.getTimestamp();
+            recordFailure(source, nodeName, nodeName, "this node's map lacks the split into partitions=" + targets);
+            return;
+        }
+        sources.remove(source);
+        for (PartitionFollower follower : listener.onReplaced(source.follower, targets)) {
+            Source successor = new Source(follower, loop);
+            successor.contacted = true;
+            successor.progress.recordProgress();
+            sources.add(successor);
+        }
+        scheduleRound();
     }
 
     private void applyIntents(Source source, String nodeName, PullRequest request, PullResponse.Intents intents) {

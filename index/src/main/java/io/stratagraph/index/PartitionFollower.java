@@ -158,6 +158,11 @@ final class PartitionFollower {
         earlyBytes = 0;
         passedBarrier = Barrier.NONE;
         awaitedBarrier = null;
+        releaseWrites();
+    }
+
+    /** Removes all of the partition's pending writes from the shard. */
+    void releaseWrites() {
         releaseWritesBelow(Long.MAX_VALUE);
     }
 

@@ -36,6 +36,8 @@ import org.slf4j.LoggerFactory;
  * A posting that was live at {@code r} is then live, retired after {@code r} or pending, and the result includes all
  * three kinds. The front server removes the others by reading storage at {@code r}.
  *
+ * <p>After a split it applies the log of the source to its end, and only then follows the targets.
+ *
  * <p>An instance serves one recovery epoch. Its first pull from each partition shows whether the stored postings rest on
  * records that the partition has lost, and until then it is not fresh.
  */
@@ -90,15 +92,11 @@ final class ShardReplica implements IntentPuller.Listener {
         this.readinessListener = readinessListener;
         this.store = new ShardStore(
                 runtime, keyValueStore, shardId, view.getConfig().cacheBytes(), this::getCheckpointPositions);
-        for (int partitionId : placement.partitions()) {
-            followers.put(
-                    partitionId,
-                    new PartitionFollower(
-                            partitionId,
-                            store.getStoredPosition(partitionId, epoch),
-                            this::applyRecord,
-                            pendingWrites));
-        }
+        List<Integer> storedPartitions = store.listStoredPartitions();
+        (storedPartitions.isEmpty()
+                        ? placement.listServingPartitions(view.getMap().slots())
+                        : storedPartitions)
+                .forEach(this::addFollower);
         this.storeReads = new StoreReadQueue(runtime.getLoop()::getNanos, keyValueStore);
         this.puller = new IntentPuller(runtime, view, store, followers.values(), this, metrics);
         this.audits = new AuditTable(runtime.getLoop(), store, this::getAppliedPositions);
@@ -208,6 +206,27 @@ final class ShardReplica implements IntentPuller.Listener {
         follower.restartAfter(logEnd);
         follower.setEpoch(epoch);
         discardIndexes();
+    }
+
+    /** No posting moves. A build starts again, since its scan of the retired partition may not have ended. */
+    @Override
+    public List<PartitionFollower> onReplaced(PartitionFollower follower, List<Integer> targets) {
+        LOG.info("Shard={} follows partitions={} instead of partition={}", shardId, targets, follower.getPartitionId());
+        follower.releaseWrites();
+        followers.remove(follower.getPartitionId());
+        List<PartitionFollower> successors =
+                targets.stream().map(this::addFollower).toList();
+        cancelBuild();
+        applySchema();
+        store.flush();
+        return successors;
+    }
+
+    private PartitionFollower addFollower(int partitionId) {
+        PartitionFollower follower = new PartitionFollower(
+                partitionId, store.getStoredPosition(partitionId, epoch), this::applyRecord, pendingWrites);
+        followers.put(partitionId, follower);
+        return follower;
     }
 
     @Override

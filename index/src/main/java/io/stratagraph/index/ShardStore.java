@@ -148,6 +148,11 @@ final class ShardStore {
         return position == null ? 0 : position.value();
     }
 
+    /** Returns the partitions whose logs the stored postings follow; none for an empty shard. */
+    List<Integer> listStoredPartitions() {
+        return List.copyOf(writtenCheckpoint.positions().keySet());
+    }
+
     /** Returns the position of the stored postings; that of an empty shard is the start of {@code currentEpoch}. */
     Checkpoint.Position getStoredPosition(int partitionId, long currentEpoch) {
         return writtenCheckpoint.positions().getOrDefault(partitionId, new Checkpoint.Position(currentEpoch, 0));

@@ -72,4 +72,9 @@ public enum FeatureVersion {
     public boolean hasAssumedVertices() {
         return includes(ONLINE_GROWTH);
     }
+
+    /** Returns whether a partition may be split. */
+    public boolean hasSplits() {
+        return includes(ONLINE_GROWTH);
+    }
 }

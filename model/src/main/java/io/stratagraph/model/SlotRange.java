@@ -1,6 +1,9 @@
 package io.stratagraph.model;
 
 import io.stratagraph.model.codec.Codec;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /** The slots from {@code start} to {@code end - 1}; at least one. */
 public record SlotRange(int start, int end) {
@@ -31,5 +34,17 @@ public record SlotRange(int start, int end) {
     @Override
     public String toString() {
         return start + ".." + (end - 1);
+    }
+
+    public int getSlotCount() {
+        return end - start;
+    }
+
+    /** Returns {@code count} consecutive ranges of nearly equal size; {@code count} is at most {@link #getSlotCount}. */
+    public List<SlotRange> divideEvenly(int count) {
+        IntUnaryOperator getStart = index -> start + (int) Math.ceilDiv((long) index * getSlotCount(), count);
+        return IntStream.range(0, count)
+                .mapToObj(index -> new SlotRange(getStart.applyAsInt(index), getStart.applyAsInt(index + 1)))
+                .toList();
     }
 }

@@ -11,7 +11,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,12 +106,7 @@ public final class SlotTable {
 
     /** Returns the table of a new cluster, and of every cluster of release 0.1.0. It agrees with {@link Slots#getPartition}. */
     public static SlotTable divideEvenly(int partitionCount) {
-        IntUnaryOperator getStart =
-                partition -> (int) Math.ceilDiv((long) partition * Slots.SLOT_COUNT, partitionCount);
-        return new SlotTable(IntStream.range(0, partitionCount)
-                .mapToObj(
-                        partition -> new SlotRange(getStart.applyAsInt(partition), getStart.applyAsInt(partition + 1)))
-                .toList());
+        return new SlotTable(SlotRange.ALL.divideEvenly(partitionCount));
     }
 
     /** Returns the partitions of all states, in id order. */
@@ -137,8 +131,42 @@ public final class SlotTable {
     }
 
     public boolean isServing(int partition) {
+        return hasState(partition, State.SERVING);
+    }
+
+    public boolean hasState(int partition, State state) {
         Entry entry = findEntry(partition);
-        return entry != null && entry.state() == State.SERVING;
+        return entry != null && entry.state() == state;
+    }
+
+    /** Returns the partitions that have {@code state}, in id order. */
+    public List<Integer> listPartitions(State state) {
+        return entries.stream()
+                .filter(entry -> entry.state() == state)
+                .map(Entry::partition)
+                .toList();
+    }
+
+    /** Returns the partitions that have {@code state} and a proper subset of the slots of {@code source}, in id order. */
+    public List<Entry> listSuccessors(int source, State state) {
+        Entry outer = findEntry(source);
+        return entries.stream()
+                .filter(entry ->
+                        outer != null && entry.state() == state && entry.slots().isNarrowerThan(outer.slots()))
+                .toList();
+    }
+
+    /** Returns whether {@code partition} is serving, and is being copied to incoming ones. */
+    public boolean isSplitting(int partition) {
+        return isServing(partition)
+                && !listSuccessors(partition, State.INCOMING).isEmpty();
+    }
+
+    /** Returns whether a partition from whose split {@code partition} descends is not yet deleted. */
+    public boolean hasRetiredAncestor(int partition) {
+        SlotRange slots = getRange(partition);
+        return entries.stream()
+                .anyMatch(entry -> entry.state() == State.RETIRED && slots.isNarrowerThan(entry.slots()));
     }
 
     /** Returns false also for an id that only a later table has. */

@@ -43,6 +43,18 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
         return CompletableFuture.completedFuture(null);
     }
 
+    /** Returns about the disk space of the keys from {@code fromKey} up to {@code toKey}. May read files, so call it off the loop. */
+    default long estimateByteCount(byte[] fromKey, byte[] toKey) {
+        long byteCount = 0;
+        try (KeyValueSnapshot snapshot = createSnapshot();
+                KeyValueIterator entries = snapshot.scan(fromKey, toKey)) {
+            while (entries.next()) {
+                byteCount += entries.getKey().length + entries.getValue().length;
+            }
+        }
+        return byteCount;
+    }
+
     /** Returns true while flushes or compactions are so far behind that new bulk writes should be refused. */
     boolean isOverloaded();
 

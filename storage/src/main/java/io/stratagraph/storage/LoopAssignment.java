@@ -1,5 +1,6 @@
 package io.stratagraph.storage;
 
+import io.stratagraph.model.SlotTable;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
 import java.util.Collections;
@@ -117,7 +118,9 @@ final class LoopAssignment {
 
     private boolean isLed(ClusterMap map, int partition) {
         PartitionPlacement placement = map.findPlacement(partition);
-        return placement != null && placement.listTargets().indexOf(nodeName) == 0;
+        return placement != null
+                && !map.slots().hasState(partition, SlotTable.State.RETIRED)
+                && placement.listTargets().indexOf(nodeName) == 0;
     }
 
     private boolean isHeld(ClusterMap map, int partition) {

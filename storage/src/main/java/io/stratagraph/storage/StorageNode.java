@@ -1,5 +1,6 @@
 package io.stratagraph.storage;
 
+import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.backup.BackupMethods;
 import io.stratagraph.protocol.cluster.ClusterMap;
@@ -25,8 +26,10 @@ import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.Rpc;
 import io.stratagraph.runtime.RpcMethod;
 import io.stratagraph.storage.metadata.MetadataService;
+import io.stratagraph.storage.metadata.SplitCoordinator;
 import io.stratagraph.storage.partition.state.PartitionKeys;
 import io.stratagraph.storage.partition.state.PartitionOptions;
+import io.stratagraph.storage.placement.SplitPolicy;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -55,6 +58,7 @@ public final class StorageNode implements AutoCloseable {
     private final List<LoopHandle> loops;
     private final StorageLoop firstLoop;
     private final MetadataService metadata;
+    private final SplitCoordinator splits;
     private final PeerMonitor peerMonitor;
 
     private boolean isFirstMap = true;
@@ -106,6 +110,7 @@ public final class StorageNode implements AutoCloseable {
                 PartitionKeys.getMetadataPrefix(),
                 identity.existedAtStart(),
                 rebuildDelay);
+        this.splits = new SplitCoordinator(runtime, metadata);
         this.peerMonitor = new PeerMonitor(runtime, firstLoop.view);
         registerHandlers(runtime.getRpc());
     }
@@ -136,6 +141,11 @@ public final class StorageNode implements AutoCloseable {
     /** Joins the cluster. Data partitions open when the first cluster map arrives. */
     public void start() {
         metadata.runAfterOriginCheck(() -> firstLoop.view.startHeartbeats(this::collectHeartbeat));
+    }
+
+    /** Sets when the node splits partitions by itself while it leads the metadata partition. Until then it does not. Thread-safe. */
+    public void setSplitPolicy(SplitPolicy policy) {
+        splits.setPolicy(policy);
     }
 
     /** A node that is not warm replicates, votes and fills its cache. It is not ready, and leads only if no other can. Thread-safe. */
@@ -199,6 +209,7 @@ public final class StorageNode implements AutoCloseable {
         isClosed = true;
         isReady = false;
         peerMonitor.close();
+        splits.close();
         metadata.close();
         loops.forEach(loop -> loop.execute(StorageLoop::close));
     }
@@ -288,6 +299,7 @@ public final class StorageNode implements AutoCloseable {
                 0,
                 Stream.of(
                                 metadata.findProblem().stream(),
+                                splits.findNotice().stream(),
                                 parts.stream().flatMap(part -> part.problems().stream()),
                                 startProblems.stream())
                         .flatMap(problems -> problems)
@@ -304,8 +316,10 @@ public final class StorageNode implements AutoCloseable {
                 .filter(NodeStatus.Replica::active)
                 .map(NodeStatus.Replica::partition)
                 .collect(Collectors.toSet());
-        return firstLoop.view.getMap().findPlacements(config.name()).stream()
-                .allMatch(placement -> activePartitions.contains(placement.id()));
+        ClusterMap map = firstLoop.view.getMap();
+        return map.findPlacements(config.name()).stream()
+                .allMatch(placement -> activePartitions.contains(placement.id())
+                        || map.slots().hasState(placement.id(), SlotTable.State.INCOMING));
     }
 
     private <T> CompletableFuture<List<T>> callLoops(Function<StorageLoop, CompletableFuture<T>> operation) {

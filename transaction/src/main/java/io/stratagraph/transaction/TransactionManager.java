@@ -289,9 +289,10 @@ public final class TransactionManager {
                 transaction.getContext().getDeadlineNanos(),
                 forwardsIntents,
                 createOrigin(transaction));
-        CompletableFuture<CommitResult> commit = request.searches().isEmpty()
-                ? coordinator.commit(request)
-                : searchingCommits.commit(transaction, request);
+        CompletableFuture<CommitResult> commit = transaction.mode == Mode.INTERACTIVE
+                ? new ReroutedCommit(loop, view, request.deadlineNanos(), () -> attemptCommit(transaction, request))
+                        .runAttempts()
+                : attemptCommit(transaction, request);
         return commit.thenAccept(result -> {
             switch (result) {
                 case CommitResult.Committed committed -> {
@@ -307,6 +308,12 @@ public final class TransactionManager {
                 case CommitResult.Unknown unknown -> throw StratagraphException.unknownOutcome(unknown.message());
             }
         });
+    }
+
+    private CompletableFuture<CommitResult> attemptCommit(GraphTransaction transaction, CommitRequest request) {
+        return request.searches().isEmpty()
+                ? coordinator.commit(request)
+                : searchingCommits.commit(transaction, request);
     }
 
     private @Nullable CommitOrigin createOrigin(GraphTransaction transaction) {

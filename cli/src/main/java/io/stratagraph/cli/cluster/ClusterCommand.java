@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
             ClusterAddCommand.class,
             ClusterStopCommand.class,
             ClusterStatusCommand.class,
+            ClusterSplitCommand.class,
             ClusterUpgradeCommand.class,
             ClusterRecoverCommand.class
         })

@@ -8,6 +8,7 @@ import io.stratagraph.protocol.admin.StatusReport;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.Outage;
+import io.stratagraph.protocol.split.SplitMethods;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -41,6 +42,10 @@ public final class ClusterOperations {
                         AdminProtocol.FINALIZE_UPGRADE,
                         Role.ADMIN,
                         cancellationCheck -> finalizeUpgrade(view, cancellationCheck)),
+                JsonOperation.ofCancellable(
+                        AdminProtocol.SPLIT_PARTITION,
+                        Role.ADMIN,
+                        (request, cancellationCheck) -> splitPartition(view, request, cancellationCheck)),
                 JsonOperation.ofText(AdminProtocol.DECOMMISSION_NODE, Role.ADMIN, view::decommissionNode));
     }
 
@@ -73,5 +78,14 @@ public final class ClusterOperations {
             ClusterView view, Runnable cancellationCheck) {
         return view.callAcrossLeaders(MetadataProtocol.FINALIZE_UPGRADE, null, cancellationCheck)
                 .thenApply(AdminProtocol.UpgradeResult::new);
+    }
+
+    /** Starts or continues a split. A metadata leader of an earlier release does not know the call, so the feature version is checked here too. */
+    public static CompletableFuture<SplitMethods.SplitProgress> splitPartition(
+            ClusterView view, SplitMethods.SplitRequest request, Runnable cancellationCheck) {
+        return view.callAcrossLeaders(SplitMethods.SPLIT, request, () -> {
+            cancellationCheck.run();
+            SplitMethods.requireSupport(view.getMap());
+        });
     }
 }

@@ -203,4 +203,14 @@ public record Schema(
                 (stored.nextIndexIdAndFlag & HAS_EXPIRY_RULES) == 0 ? List.of() : RULES_CODEC.decode(reader),
                 (stored.nextIndexIdAndFlag & HAS_FEED) == 0 ? null : new FeedConfig(reader.readVarLong()));
     }
+
+    /** Returns whether an earlier version had an index with {@code indexId}, and this one has not. */
+    public boolean hasDroppedIndex(int indexId) {
+        for (IndexDefinition index : indexes) {
+            if (index.id() == indexId) {
+                return false;
+            }
+        }
+        return indexId >= 0 && indexId < nextIndexId;
+    }
 }

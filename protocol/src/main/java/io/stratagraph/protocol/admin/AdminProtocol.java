@@ -5,6 +5,7 @@ import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.audit.AuditReport;
 import io.stratagraph.protocol.cluster.MajorityRecovery;
 import io.stratagraph.protocol.cluster.MetadataProtocol.DecommissionProgress;
+import io.stratagraph.protocol.split.SplitMethods;
 import java.time.Duration;
 
 /** The headers and operations of {@code POST /admin/NAME} on a front server's Gremlin port. */
@@ -46,6 +47,10 @@ public final class AdminProtocol {
 
     public static final AdminMethod<Void, UpgradeResult> FINALIZE_UPGRADE =
             new AdminMethod<>("upgrade/finalize", Void.class, UpgradeResult.class);
+
+    /** Sent until it is done. */
+    public static final AdminMethod<SplitMethods.SplitRequest, SplitMethods.SplitProgress> SPLIT_PARTITION =
+            new AdminMethod<>("split", SplitMethods.SplitRequest.class, SplitMethods.SplitProgress.class);
 
     /** Takes the node's name. */
     public static final AdminMethod<String, DecommissionProgress> DECOMMISSION_NODE =

@@ -83,9 +83,16 @@ public record ClusterMap(
         return slots.listServingPartitions().stream().map(this::getPlacement).toList();
     }
 
-    /** Returns the ids of the metadata partition and of the data partitions of all states. */
+    /** Returns the serving and the retired partitions in id order. The cluster needs no incoming one: its split can be cancelled. */
+    public List<PartitionPlacement> listRequiredPartitions() {
+        return partitions.stream()
+                .filter(placement -> !slots.hasState(placement.id(), SlotTable.State.INCOMING))
+                .toList();
+    }
+
+    /** Returns the ids of the metadata partition and of {@link #listRequiredPartitions}. */
     public List<Integer> listGroupIds() {
-        return Stream.concat(Stream.of(metadata), partitions.stream())
+        return Stream.concat(Stream.of(metadata), listRequiredPartitions().stream())
                 .map(PartitionPlacement::id)
                 .toList();
     }

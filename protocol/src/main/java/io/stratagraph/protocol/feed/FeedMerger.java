@@ -22,7 +22,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the change feed as whole transactions in {@link Version} order. A page is one pull from every partition, cut at their
+ * Reads the change feed as whole transactions in {@link Version} order. A page is one pull from every serving or retired partition, cut at their
  * lowest resolved version. The cursor is the only state, so any node can read the next page.
  */
 public final class FeedMerger {
@@ -160,7 +160,7 @@ public final class FeedMerger {
                         "The change feed is off; add `change_feed: {retention: 24h}` to the schema");
             }
             long epoch = view.getEpoch(timestamp);
-            return Futures.collectAll(map.listServingPartitions().stream()
+            return Futures.collectAll(map.listRequiredPartitions().stream()
                             .map(partition -> view.getRouter()
                                     .callLeader(
                                             partition.id(),
@@ -169,7 +169,9 @@ public final class FeedMerger {
                                                     partition.id(),
                                                     epoch,
                                                     map.schema().version(),
-                                                    timestamp)),
+                                                    timestamp,
+                                                    map.slots().hasRetiredAncestor(partition.id()),
+                                                    !map.slots().isServing(partition.id()))),
                                             deadlineNanos,
                                             PULL_TIMEOUT_NANOS,
                                             redirectOf))

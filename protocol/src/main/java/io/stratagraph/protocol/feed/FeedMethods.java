@@ -27,8 +27,20 @@ public final class FeedMethods {
      * Makes a call a read at the issued {@code timestamp}: the leader needs its lease, and later prepares commit above it.
      *
      * @param schemaVersion the leader waits until it has applied this version
+     * @param includesSource whether the caller also reads the retired partition that this one was split from
+     * @param includesTargets whether the caller also reads the partitions that this one was split into
      */
-    public record Read(int partition, long epoch, long schemaVersion, long timestamp) {}
+    public record Read(
+            int partition,
+            long epoch,
+            long schemaVersion,
+            long timestamp,
+            boolean includesSource,
+            boolean includesTargets) {
+        public Read(int partition, long epoch, long schemaVersion, long timestamp) {
+            this(partition, epoch, schemaVersion, timestamp, false, false);
+        }
+    }
 
     /**
      * Asks for the records that follow {@code cursor}.

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 public record PullResponse(List<Partition> partitions) {
 
     /** The result for one partition. */
-    public sealed interface Partition permits Intents, Trimmed, Unavailable {}
+    public sealed interface Partition permits Intents, Trimmed, Unavailable, Replaced {}
 
     /**
      * {@code logEnd} and {@code pending} are captured atomically, after {@code maxTimestamp} was raised.
@@ -35,4 +35,7 @@ public record PullResponse(List<Partition> partitions) {
 
     /** The node does not lead the partition, or its timestamp lease does not cover the read timestamp yet. */
     public record Unavailable(@Nullable String leaderName) implements Partition {}
+
+    /** The log has ended at the applied position, and those of {@code targets} continue it from their start. From feature version 4. */
+    public record Replaced(List<Integer> targets) implements Partition {}
 }

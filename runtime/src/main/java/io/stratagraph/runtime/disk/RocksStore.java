@@ -186,6 +186,17 @@ public final class RocksStore implements KeyValueStore {
         return isOverloaded;
     }
 
+    @Override
+    public long estimateByteCount(byte[] fromKey, byte[] toKey) {
+        try (org.rocksdb.Slice from = new org.rocksdb.Slice(fromKey);
+                org.rocksdb.Slice to = new org.rocksdb.Slice(toKey)) {
+            return database.getApproximateSizes(
+                            List.of(new org.rocksdb.Range(from, to)),
+                            org.rocksdb.SizeApproximationFlag.INCLUDE_FILES,
+                            org.rocksdb.SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+        }
+    }
+
     /** Returns the value of the numeric property {@code rocksdb.NAME}. */
     public long getProperty(String name) {
         try {

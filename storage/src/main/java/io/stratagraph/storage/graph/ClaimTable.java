@@ -5,7 +5,6 @@ import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.Mutation;
-import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.runtime.cache.Slice;
 import io.stratagraph.storage.format.KeyLayout;
@@ -36,13 +35,7 @@ final class ClaimTable {
     }
 
     boolean belongsToDroppedIndex(ClaimKey claim) {
-        int indexId = claim.getIndexId();
-        for (IndexDefinition index : schema.indexes()) {
-            if (index.id() == indexId) {
-                return false;
-            }
-        }
-        return indexId >= 0 && indexId < schema.nextIndexId();
+        return schema.hasDroppedIndex(claim.getIndexId());
     }
 
     void put(Mutation.PutClaim claim, long timestamp) {

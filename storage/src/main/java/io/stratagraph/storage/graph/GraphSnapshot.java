@@ -29,6 +29,7 @@ public final class GraphSnapshot implements AutoCloseable {
     private final PostingScanner postingScanner;
     private final AuditReader auditReader;
     private final SelectionReader selectionReader;
+    private final CopyReader copyReader;
 
     GraphSnapshot(
             KeyValueSnapshot disk,
@@ -43,6 +44,7 @@ public final class GraphSnapshot implements AutoCloseable {
         this.scanner = new GraphScanner(layout, names, source, MAX_PAGE_ENTRIES);
         this.postingScanner = new PostingScanner(layout, names, scanner, source);
         this.selectionReader = new SelectionReader(scanner, layout, names, markedIds);
+        this.copyReader = new CopyReader(scanner, layout, names, markedIds);
         this.auditReader = new AuditReader(this, scanner, layout, names);
     }
 
@@ -76,6 +78,11 @@ public final class GraphSnapshot implements AutoCloseable {
     /** {@code cursor} is null unless it continues a scan. */
     public GraphAuditMethods.Records readForAudit(GraphAuditMethods.Read read, byte @Nullable [] cursor) {
         return auditReader.readRecords(read, cursor);
+    }
+
+    /** Returns the one reader that copies this snapshot. */
+    public CopyReader getCopyReader() {
+        return copyReader;
     }
 
     @Override

@@ -203,13 +203,20 @@ final class MetadataLeader {
                         .filter(report -> !report.isUp() && !report.isDown())
                         .map(report -> checkLiveness(report.node().name()))
                         .toList())
-                .thenApply(_ -> {
-                    ClusterMap map = stateSupplier.get().map();
-                    return new ClusterStatus(
-                            map,
-                            config.name(),
-                            map.nodes().stream().map(placement::createReport).toList());
-                });
+                .thenApply(_ -> describeCluster());
+    }
+
+    /** Returns the stored map and the last heartbeats, without waiting. */
+    ClusterStatus describeCluster() {
+        ClusterMap map = stateSupplier.get().map();
+        return new ClusterStatus(
+                map,
+                config.name(),
+                map.nodes().stream().map(placement::createReport).toList());
+    }
+
+    PlacementController getPlacement() {
+        return placement;
     }
 
     /**

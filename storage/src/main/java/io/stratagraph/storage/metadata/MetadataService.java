@@ -232,8 +232,13 @@ public final class MetadataService implements AutoCloseable {
         return requireLeader().updateMap(change);
     }
 
-    private MetadataLeader requireLeader() {
-        MetadataLeader leader = replica == null ? null : replica.getLeader();
+    @Nullable
+    MetadataLeader findLeader() {
+        return replica == null ? null : replica.getLeader();
+    }
+
+    MetadataLeader requireLeader() {
+        MetadataLeader leader = findLeader();
         if (leader == null) {
             throw MetadataLeader.createNotLeaderError(config);
         }

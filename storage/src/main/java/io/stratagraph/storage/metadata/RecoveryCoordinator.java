@@ -1,5 +1,6 @@
 package io.stratagraph.storage.metadata;
 
+import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.audit.GraphAudit;
 import io.stratagraph.protocol.cluster.ClusterMap;
@@ -15,6 +16,7 @@ import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.storage.placement.SplitRules;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -251,6 +253,8 @@ final class RecoveryCoordinator {
                 .apply(RecoveryRules::dropBuildingUniqueIndexes)
                 .thenCompose(_ -> setPhase(epoch, Recovery.Phase.REPAIRING))
                 .thenCompose(_ -> advancePartitions(epoch, Status.REPAIRING, timestamp))
+                // A retired partition may have lost the end of its logs, which its readers could not notice.
+                .thenCompose(_ -> mapUpdater.apply(map -> SplitRules.deletePartitions(map, SlotTable.State.RETIRED)))
                 .thenRun(lossConsent::endCheck)
                 .thenCompose(_ -> GraphAudit.recoverGraph(
                         runtime, view, this::getTimestamp, RecoveryRules.createAgeOrder(reports)))
@@ -258,9 +262,11 @@ final class RecoveryCoordinator {
                         LOG.warn("Reconciled claims and edge halves: differenceCounts={}", report.differenceCounts()));
     }
 
+    /** Also cancels a running split, whose targets take no part in the recovery. */
     private CompletableFuture<Void> setPhase(long epoch, Recovery.Phase phase) {
         return mapUpdater
-                .apply(map -> map.withRecovery(Recovery.of(epoch, phase)))
+                .apply(map -> SplitRules.deletePartitions(map, SlotTable.State.INCOMING)
+                        .withRecovery(Recovery.of(epoch, phase)))
                 .thenCompose(_ -> getTimestamp())
                 .thenRun(() -> LOG.info("Recovery epoch={} has phase={}", epoch, phase));
     }
@@ -327,7 +333,7 @@ final class RecoveryCoordinator {
 
     private CompletableFuture<Map<Integer, Report>> callAllPartitions(IntFunction<CompletableFuture<Report>> call) {
         Map<Integer, Report> reports = new TreeMap<>();
-        return Futures.collectAll(mapSupplier.get().partitions().stream()
+        return Futures.collectAll(mapSupplier.get().listRequiredPartitions().stream()
                         .map(partition ->
                                 call.apply(partition.id()).thenAccept(report -> reports.put(partition.id(), report)))
                         .toList())

@@ -30,6 +30,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -114,6 +115,7 @@ public final class PartitionHost implements AutoCloseable {
         Forwarding.registerHandler(runtime, view);
         new ExpiryServer(runtime, this).registerHandlers(view.getConfig().name());
         new BackupServer(view.getConfig().name(), this, scans).registerHandlers(runtime.getRpc());
+        new SplitServer(context, this, scans).registerHandlers(runtime.getRpc());
         runtime.getRpc().addInboundCloseListener(_ -> forEachLeader(PartitionLeader::recoverAbandonedTransactions));
         view.addListener(this::applyMap);
     }
@@ -146,7 +148,9 @@ public final class PartitionHost implements AutoCloseable {
 
     /** Returns sentences for the operator about background work that affects requests. */
     public List<String> describeBackgroundWork() {
-        return engine == null ? List.of() : engine.describeMigration();
+        List<String> sentences = new ArrayList<>(engine == null ? List.of() : engine.describeMigration());
+        forEachLeader(leader -> leader.splits.describeProgress().ifPresent(sentences::add));
+        return sentences;
     }
 
     /** Returns whether every replica that the cluster map assigns to this loop is open, active and serving. */
@@ -154,10 +158,12 @@ public final class PartitionHost implements AutoCloseable {
         ClusterMap map = context.view().getMap();
         return map.isPlaced()
                 && map.recovery().isServing()
-                && map.partitions().stream().filter(this::isAssigned).allMatch(placement -> {
-                    PartitionReplica replica = replicas.get(placement.id());
-                    return replica != null && replica.isReady();
-                });
+                && map.listRequiredPartitions().stream()
+                        .filter(this::isAssigned)
+                        .allMatch(placement -> {
+                            PartitionReplica replica = replicas.get(placement.id());
+                            return replica != null && replica.isReady();
+                        });
     }
 
     /** Returns what the local replica of {@code partition} has applied about a transaction, or null. */
@@ -291,6 +297,7 @@ public final class PartitionHost implements AutoCloseable {
         }
 
         forEachLeader(leader -> leader.term.proposeMapChanges(map));
+        forEachLeader(leader -> leader.splits.followMap());
     }
 
     /** A crash in {@link #removeReplica} can keep the state of a replica whose Raft log is already discarded. */

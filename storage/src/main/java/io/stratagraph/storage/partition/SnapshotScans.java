@@ -82,6 +82,10 @@ final class SnapshotScans {
         return scans.get(new ScanKey(scanId, partition));
     }
 
+    boolean hasScan(int partition) {
+        return scans.keySet().stream().anyMatch(key -> key.partition == partition);
+    }
+
     /** Applies {@code pinGraph} to the graph of {@code state}, unless the scan has a snapshot already. */
     Scan open(long scanId, PartitionState state, Function<GraphStore, GraphSnapshot> pinGraph) {
         return open(scanId, state, DEFAULT_IDLE_TIMEOUT, pinGraph);

@@ -42,7 +42,7 @@ public final class Decommissions {
         if (!isDown) {
             Decommission.requireRemainingNodes(next, node);
         }
-        for (PartitionPlacement partition : next.partitions()) {
+        for (PartitionPlacement partition : next.listRequiredPartitions()) {
             if (isDown
                     && partition.replicas().contains(nodeName)
                     && partition.initialVoters().isEmpty()) {

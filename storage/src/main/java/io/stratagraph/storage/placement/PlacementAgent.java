@@ -274,7 +274,9 @@ public final class PlacementAgent implements AutoCloseable {
                 .or(() -> reconciler
                         .findPreferredLeaderStep()
                         .filter(step -> reconciler.hasSlowLeader()
-                                || getState(group).stableLeaderTicks >= getTransferDelayTicks(group)));
+                                // A new leader would cancel the split.
+                                || (getState(group).stableLeaderTicks >= getTransferDelayTicks(group)
+                                        && !view.getMap().slots().isSplitting(group.getGroupId()))));
     }
 
     private int getTransferDelayTicks(RaftGroup group) {

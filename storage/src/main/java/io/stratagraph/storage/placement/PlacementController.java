@@ -69,6 +69,7 @@ public final class PlacementController {
     private long trackedVersion;
     private long trackedVersionTick;
     private long tickCount;
+    private boolean isSplitDue;
 
     /** The health for which the map of {@code trackedVersion} needed no change. */
     private @Nullable ClusterHealth idleHealth;
@@ -89,6 +90,14 @@ public final class PlacementController {
                         .allMatch(replica -> replica.partition() == ClusterMap.METADATA_PARTITION)) {
             // A stalled loop reports no replica either, but a problem.
             startTicks.put(heartbeat.node().name(), tickCount);
+        }
+    }
+
+    /** While {@code isDue}, replicas are not moved to even out their counts. */
+    public void setSplitDue(boolean isDue) {
+        if (isSplitDue != isDue) {
+            isSplitDue = isDue;
+            idleHealth = null;
         }
     }
 
@@ -139,7 +148,7 @@ public final class PlacementController {
         if (rates == null && health.equals(idleHealth)) {
             return map;
         }
-        ClusterMap next = PlacementPlanner.planNextMap(map, health, rates);
+        ClusterMap next = PlacementPlanner.planNextMap(map, health, rates, isSplitDue);
         idleHealth = next.equals(map) ? health : null;
         return idleHealth == null ? next : map;
     }

@@ -1,5 +1,6 @@
 package io.stratagraph.storage.placement;
 
+import io.stratagraph.model.SlotTable;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.Decommission;
@@ -27,9 +28,15 @@ final class PlacementPlanner {
 
     /** Returns an equal map if there is nothing to do. With {@code requestRates}, leaders may also move by load. */
     static ClusterMap planNextMap(ClusterMap map, ClusterHealth health, @Nullable IntToDoubleFunction requestRates) {
+        return planNextMap(map, health, requestRates, false);
+    }
+
+    /** While a split runs or {@code isSplitDue}, replicas of partitions move only for repairs: the split places their data anew. */
+    static ClusterMap planNextMap(
+            ClusterMap map, ClusterHealth health, @Nullable IntToDoubleFunction requestRates, boolean isSplitDue) {
         PlacementPlanner planner = new PlacementPlanner(map, health);
-        ClusterMap next =
-                map.withPlacements(planner.planMetadata(), planner.planPartitions(requestRates), planner.planShards());
+        ClusterMap next = map.withPlacements(
+                planner.planMetadata(), planner.planPartitions(requestRates, isSplitDue), planner.planShards());
         for (Decommission decommission : map.decommissions()) {
             if (decommission.state() != Decommission.State.REMOVED
                     && next.findPlacements(decommission.nodeName()).isEmpty()) {
@@ -54,10 +61,28 @@ final class PlacementPlanner {
         return toPartitionPlacement(set);
     }
 
-    private List<PartitionPlacement> planPartitions(@Nullable IntToDoubleFunction requestRates) {
+    private List<PartitionPlacement> planPartitions(@Nullable IntToDoubleFunction requestRates, boolean isSplitDue) {
         List<ReplicaSet> sets =
                 map.partitions().stream().map(this::editPartition).toList();
-        if (map.partitions().stream()
+        List<ReplicaSet> serving =
+                sets.stream().filter(set -> map.slots().isServing(set.id)).toList();
+        if (isSplitDue || SplitRules.hasTransfer(map)) {
+            repairPartitions(serving);
+        } else {
+            balancePartitions(serving, requestRates);
+        }
+        repairPartitions(sets.stream()
+                .filter(set -> map.slots().hasState(set.id, SlotTable.State.RETIRED))
+                .toList());
+        return sets.stream().map(this::toPartitionPlacement).toList();
+    }
+
+    private void repairPartitions(List<ReplicaSet> sets) {
+        new ReplicaPlanner(map, health, NodeRole.STORAGE, sets).repairSets(map.replicaCount());
+    }
+
+    private void balancePartitions(List<ReplicaSet> sets, @Nullable IntToDoubleFunction requestRates) {
+        if (map.listServingPartitions().stream()
                 .anyMatch(placement -> !placement.retiring().isEmpty())) {
             // This precedes the next moves, which may take the partitions whose last move has just ended.
             createLeaderPlanner(sets, new ReplicaPlanner(map, health, NodeRole.STORAGE, sets))
@@ -71,7 +96,6 @@ final class PlacementPlanner {
                 leaders.balanceLoad(requestRates);
             }
         }
-        return sets.stream().map(this::toPartitionPlacement).toList();
     }
 
     private LeaderPlanner createLeaderPlanner(List<ReplicaSet> sets, ReplicaPlanner replicas) {

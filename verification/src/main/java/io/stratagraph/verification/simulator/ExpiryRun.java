@@ -62,6 +62,8 @@ public final class ExpiryRun {
         List<CompletableFuture<?>> commands = new ArrayList<>();
         scheduleRandomly(2, period, () -> commands.add(workload.dropAndRecreateHub()));
         scheduleRandomly(1, period, () -> commands.add(schemaOperator.applySchema(workload.drawSchema())));
+        SplitScenario splits = new SplitScenario(cluster, workload::sendRandomRequest);
+        splits.scheduleSplits(period, faults);
         simulation.runFor(period);
         faults.stop();
         cluster.getNodes().forEach(node -> node.getMachine().setWallClockError(Duration.ZERO));
@@ -75,6 +77,7 @@ public final class ExpiryRun {
                 RECOVERY_TIMEOUT,
                 () -> commands.stream().filter(command -> !command.isDone()).toList());
         commands.forEach(CompletableFuture::join);
+        splits.finishSplits();
         simulation.runFor(Clients.REQUEST_TIMEOUT);
         cluster.waitUntilEmpty(
                 "these elements were not removed",

@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * One run of the simulator. Its seed determines the cluster's layout, the workload and the faults.
  *
  * <ol>
- *   <li>Clients send bursts of overlapping requests while faults strike and an operator changes the schema.
+ *   <li>Clients send bursts of overlapping requests while faults strike and an operator changes the schema and splits partitions.
  *   <li>The faults end. Every node must become ready, every request must end, and the index must become exact.
  *   <li>Requests are sent one at a time, and none may be refused as retryable.
  *   <li>The history, which ends with a read of the whole graph, must be strictly serializable.
@@ -62,6 +62,7 @@ public final class SeedRun {
     private static final int PARTIAL_FAILURE_SEED_INTERVAL = 5;
     private static final int LONG_OUTAGE_SEED_INTERVAL = 8;
     private static final int MIN_FAULT_PERIOD_MILLIS = 2000;
+    private static final Duration LOSS_SPLIT_PERIOD = Duration.ofSeconds(3);
     private static final int ADAPTATION_REQUEST_COUNT = 100;
     private static final Duration ADAPTATION_PERIOD = Duration.ofSeconds(10);
     private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
@@ -81,6 +82,7 @@ public final class SeedRun {
     private final SchemaOperator schemaOperator;
     private final IndexChecker indexChecker;
     private final FeedScenario feed;
+    private final SplitScenario splits;
     private final CacheChecker cacheChecker;
 
     private final boolean losesMajority;
@@ -111,6 +113,7 @@ public final class SeedRun {
         schemaOperator = new SchemaOperator(cluster);
         indexChecker = new IndexChecker(cluster);
         feed = new FeedScenario(cluster, schemaOperator, losesMajority);
+        splits = new SplitScenario(cluster, this::sendRandomRequest);
     }
 
     /** Sends each message to {@code trace}, and returns the consumer of further lines. */
@@ -142,6 +145,7 @@ public final class SeedRun {
         cacheChecker.start();
         if (losesMajority) {
             log.accept("phase: lost majority");
+            splits.scheduleSplits(LOSS_SPLIT_PERIOD, null);
             baseline = new MajorityLossPhase(cluster, clients, commits, schemaOperator, this::sendRandomRequest, log)
                     .run();
             executeOperation(workload.readEverything());
@@ -166,6 +170,7 @@ public final class SeedRun {
             upgrade.finishUpgrade();
             feed.startReaderOnExistingGraph();
         }
+        splits.finishSplits();
         indexChecker.waitUntilExact();
         cluster.waitUntilReady(RECOVERY_TIMEOUT);
         waitForSchema();
@@ -213,6 +218,7 @@ public final class SeedRun {
             simulation.schedule(random.nextLong(period.toNanos()), schemaOperator::changeSchema);
         }
         feed.scheduleRestart(period);
+        splits.scheduleSplits(period, faults);
         simulation.runFor(period);
         faults.stop();
         if (faults.getFaultCount() < MIN_FAULT_COUNT) {

@@ -68,7 +68,11 @@ public final class IndexRepairer {
     /** Forwards records through the log end, unless the log no longer has them, and returns their count. */
     private CompletableFuture<Long> replayIntents(String nodeName, int shardId, int partitionId) {
         return client.getStatus(nodeName, shardId).thenCompose(status -> {
-            long position = status.appliedPositions().getOrDefault(partitionId, 0L);
+            Long position = status.appliedPositions().get(partitionId);
+            if (position == null) {
+                // The replica follows the source or the targets of a split, never both.
+                return CompletableFuture.completedFuture(0L);
+            }
             long epoch = view.getMap().recovery().epoch();
             return pullIntents(partitionId, epoch, position).thenCompose(response -> {
                 if (!(response.partitions().getFirst() instanceof PullResponse.Intents intents)) {

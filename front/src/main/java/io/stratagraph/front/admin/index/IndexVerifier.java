@@ -7,6 +7,7 @@ import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.ShardPlacement;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -58,6 +59,9 @@ public final class IndexVerifier {
                         ? CompletableFuture.failedFuture(error)
                         : runtime.getLoop()
                                 .delay(RETRY_DELAY_NANOS)
-                                .thenCompose(ignored -> verifyShard(shard, attempt + 1)));
+                                .thenCompose(_ -> view.getTimestamp())
+                                .thenCompose(_ -> verifyShard(
+                                        Objects.requireNonNullElse(view.getMap().findShard(shard.id()), shard),
+                                        attempt + 1)));
     }
 }

@@ -43,10 +43,10 @@ final class ReplicaAudit implements AutoCloseable {
         }));
     }
 
-    /** Returns whether the replica may reflect records that the storage snapshots lack. */
+    /** Returns whether the replica may reflect records that the storage snapshots lack, or follows other partitions. */
     boolean isAheadOf(Map<Integer, Long> logEnds) {
         return positions.entrySet().stream()
-                .anyMatch(position -> position.getValue() > logEnds.getOrDefault(position.getKey(), 0L));
+                .anyMatch(position -> position.getValue() > logEnds.getOrDefault(position.getKey(), -1L));
     }
 
     CompletableFuture<Void> align(Map<Integer, Long> logEnds) {

@@ -68,7 +68,8 @@ final class ShardVerifier {
         Schema schema = view.getMap().schema();
         indexes = schema.indexes().stream().filter(index -> !index.isBuilding()).toList();
         indexIds = indexes.stream().map(IndexDefinition::id).toList();
-        storage = new StorageDigester(runtime, view, shard.partitions(), schema.version(), indexIds);
+        storage = new StorageDigester(
+                runtime, view, shard.listServingPartitions(view.getMap().slots()), schema.version(), indexIds);
         ReplicaClient client = new ReplicaClient(runtime, view);
         AuditKey key = new AuditKey(shard.id(), runtime.getLoop().getRandom().nextLong());
         audits = shard.replicas().stream()
@@ -88,7 +89,8 @@ final class ShardVerifier {
                 .thenCompose(ignored -> storage.takeSnapshots())
                 .thenCompose(logEnds -> {
                     if (!acceptsOlderStorage && audits.stream().anyMatch(audit -> audit.isAheadOf(logEnds))) {
-                        throw StratagraphException.retryable("A storage snapshot came from a deposed leader");
+                        throw StratagraphException.retryable(
+                                "A storage snapshot came from a deposed leader, or a partition was split");
                     }
                     return forEachAudit(audit -> audit.align(logEnds)).thenCompose(_ -> compareSnapshots(logEnds));
                 })

@@ -6,6 +6,7 @@ import io.stratagraph.storage.partition.state.Command;
 import io.stratagraph.storage.partition.state.PartitionContext;
 import io.stratagraph.storage.partition.state.PartitionMetrics;
 import io.stratagraph.storage.partition.state.PreparedTransaction;
+import io.stratagraph.storage.partition.state.SplitStep;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -159,6 +160,7 @@ final class CommandBatcher {
             case Command.Prepare(PreparedTransaction transaction)
             when transaction.getRecord().hasSingleParticipant() -> applyCosts.applyAsLong(transaction.getId());
             case Command.Resolve resolve -> applyCosts.applyAsLong(resolve.transactionId());
+            case Command.Split(SplitStep step) when step.findRecords() != null -> MAX_ENTRY_BYTES;
             default -> 0;
         };
     }

@@ -51,7 +51,9 @@ final class FeedRetention {
                         || log.getByteCountAfter(marks.get(index)) > maxByteCount)) {
             index++;
         }
-        if (index > 0) {
+        // A split replays the log.
+        if (index > 0
+                && (!term.state.getSplit().isSource() || term.state.getSplit().isRetired())) {
             term.batcher.appendLazily(new Command.TrimFeed(marks.get(index).position()));
         }
     }

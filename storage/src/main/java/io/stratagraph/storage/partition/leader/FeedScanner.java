@@ -88,7 +88,7 @@ final class FeedScanner {
                     response.complete(PullResponse.ofRedirect(term.getLeaderHint()));
                     return;
                 }
-                if (!log.isOn()) {
+                if (!log.isOn() || term.state.getSchema().feed() == null) {
                     throw StratagraphException.invalidRequest("The change feed has been turned off");
                 }
                 if (cursor.compareTo(log.getStart()) < 0) {

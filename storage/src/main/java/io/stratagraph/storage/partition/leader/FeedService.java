@@ -48,8 +48,11 @@ public final class FeedService {
             }
             checkEpoch(request.cursor(), read);
             long resolvedTimestamp = Math.min(read.timestamp(), term.locks.getOldestWriteTimestamp() - 1);
+            Version cursor = request.cursor().version();
             return scanner.readRecords(
-                    request.cursor().version(),
+                    continuesSource(read)
+                            ? Version.max(cursor, term.state.getFeedLog().getStart())
+                            : cursor,
                     Version.getLastAt(resolvedTimestamp),
                     Math.min(request.maxByteCount(), MAX_PULL_BYTES),
                     context);
@@ -58,7 +61,7 @@ public final class FeedService {
 
     public CompletableFuture<BoundsResponse> getBounds(BoundsRequest request, RequestContext context) {
         return admitRead(request.read(), context).thenApply(isAdmitted -> {
-            List<Mark> marks = term.state.getFeedLog().getMarks();
+            List<Mark> marks = getMarks();
             if (!isAdmitted) {
                 return BoundsResponse.ofRedirect(term.getLeaderHint());
             }
@@ -66,29 +69,53 @@ public final class FeedService {
             if (marks.isEmpty()) {
                 return new BoundsResponse(Version.ZERO, Version.ZERO, maxRetentionSeconds, null);
             }
-            Mark first = marks.getFirst();
-            boolean reachesTime = first.epochMillis() <= request.epochMillis()
-                    || first.highest().commitTimestamp() == 0;
+            Version start = continuesSource(request.read())
+                    ? Version.ZERO
+                    : marks.getFirst().highest();
+            boolean reachesTime =
+                    marks.getFirst().epochMillis() <= request.epochMillis() || start.commitTimestamp() == 0;
             Version beforeTime = marks.stream()
                     .takeWhile(mark -> mark.epochMillis() + CLOCK_TOLERANCE_MILLIS <= request.epochMillis())
                     .map(Mark::highest)
-                    .reduce(first.highest(), Version::max);
-            return new BoundsResponse(first.highest(), reachesTime ? beforeTime : null, maxRetentionSeconds, null);
+                    .reduce(start, Version::max);
+            return new BoundsResponse(start, reachesTime ? beforeTime : null, maxRetentionSeconds, null);
         });
     }
 
     /** Completes with whether this leader serves {@code read} at that moment. */
     private CompletableFuture<Boolean> admitRead(Read read, RequestContext context) {
-        List<Mark> marks = term.state.getFeedLog().getMarks();
-        boolean isStarting = term.state.getSchema().version() < read.schemaVersion()
+        List<Mark> marks = getMarks();
+        boolean isRetired = term.state.getSplit().isRetired();
+        boolean isStarting = (read.includesTargets() && !isRetired)
+                || term.state.getSchema().version() < read.schemaVersion()
                 || (!marks.isEmpty() && marks.getFirst().epochMillis() == Mark.NO_TIME);
         if (isStarting && !term.isEnded() && servesEpoch(read)) {
             context.throwIfCancelled();
             term.clock.fetchTimestamp();
             return term.context.loop().delay(POLL_DELAY_NANOS).thenCompose(_ -> admitRead(read, context));
         }
+        if (isRetired) {
+            if (!read.includesTargets()) {
+                throw StratagraphException.retryable(
+                        "Partition=%d was split during the request".formatted(read.partition()));
+            }
+            // No leader commits here any more, so the read needs no lease.
+            return CompletableFuture.completedFuture(!term.isEnded() && servesEpoch(read));
+        }
         return reads.waitUntilStable(read.timestamp(), () -> null)
                 .thenApply(refusal -> refusal == null && servesEpoch(read));
+    }
+
+    /** A split also turns the log on, but not for readers. */
+    private List<Mark> getMarks() {
+        return term.state.getSchema().feed() == null
+                ? List.of()
+                : term.state.getFeedLog().getMarks();
+    }
+
+    /** Returns whether the caller gets the commits before the log's start from the partition that this one replaces. */
+    private boolean continuesSource(Read read) {
+        return read.includesSource() && term.state.getSplit().continuesFeedOfSource();
     }
 
     private boolean servesEpoch(Read read) {
@@ -100,6 +127,7 @@ public final class FeedService {
         FeedLog log = term.state.getFeedLog();
         long timestamp = cursor.version().commitTimestamp();
         if (log.isOn()
+                && !read.includesTargets()
                 && (timestamp > read.timestamp()
                         || (cursor.epoch() != read.epoch() && !log.continuesEpoch(cursor.epoch(), timestamp)))) {
             throw StratagraphException.invalidRequest(

@@ -1,5 +1,6 @@
 package io.stratagraph.storage.partition.leader;
 
+import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.Timestamps;
 import io.stratagraph.storage.partition.lock.WaitList;
 import io.stratagraph.storage.partition.state.Command;
@@ -24,7 +25,7 @@ final class LeaderClock {
 
     private final PartitionContext context;
     private final CommandBatcher batcher;
-    private final long inheritedLease;
+    private final int partition;
     private final WaitList waiters = new WaitList();
 
     /** At least every read timestamp and every applied commit timestamp. */
@@ -34,11 +35,13 @@ final class LeaderClock {
     private long appliedLease;
 
     private long proposedLease;
+    private long inheritedLease;
     private boolean isPastInheritedLease;
     private boolean isFetching;
     private boolean isClosed;
 
-    LeaderClock(PartitionContext context, CommandBatcher batcher, long inheritedLease) {
+    LeaderClock(PartitionContext context, CommandBatcher batcher, int partition, long inheritedLease) {
+        this.partition = partition;
         this.context = context;
         this.batcher = batcher;
         this.inheritedLease = inheritedLease;
@@ -82,6 +85,18 @@ final class LeaderClock {
         waiters.resumeAll();
     }
 
+    /** Makes the next read propose a lease, because a frozen partition has ignored the last ones. */
+    void resumeLeases() {
+        proposedLease = appliedLease;
+        waiters.resumeAll();
+    }
+
+    /** Makes the next prepare wait for a timestamp above the lease of the partition that this one replaces. */
+    void inheritLease(long timestamp) {
+        inheritedLease = timestamp;
+        isPastInheritedLease = false;
+    }
+
     /** Returns the requests that are resumed by each applied lease and each fetched timestamp. */
     WaitList getWaiters() {
         return waiters;
@@ -97,7 +112,9 @@ final class LeaderClock {
             isFetching = false;
             if (error == null) {
                 observe(timestamp);
-                isPastInheritedLease = true;
+                // A target prepares only under the map that has made it serve, and so under at least that map's schema.
+                isPastInheritedLease = timestamp > inheritedLease
+                        && !context.view().getMap().slots().hasState(partition, SlotTable.State.INCOMING);
                 waiters.resumeAll();
             } else {
                 context.loop().schedule(RETRY_DELAY_NANOS, this::fetchTimestamp);

@@ -67,7 +67,7 @@ public final class LeaderTerm {
         this.lockManager = new LockManager(locks, new LockedPartition());
         this.quota = new WriteQuota(context, state);
         this.batcher = new CommandBatcher(context, group, this::getApplyBytes);
-        this.clock = new LeaderClock(context, batcher, state.getLeaseTimestamp());
+        this.clock = new LeaderClock(context, batcher, state.getPartition(), state.getLeaseTimestamp());
         this.proposedSchemaVersion = state.getSchema().version();
         this.proposedSlots = state.getStoredSlots();
         this.proposedFeatureVersion = state.getFeatureVersion();

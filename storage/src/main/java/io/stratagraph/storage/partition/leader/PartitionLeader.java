@@ -1,6 +1,7 @@
 package io.stratagraph.storage.partition.leader;
 
 import io.stratagraph.protocol.cluster.RecoveryMethods;
+import io.stratagraph.protocol.split.ImportBatch;
 import io.stratagraph.protocol.transaction.TransactionKey;
 import io.stratagraph.protocol.transaction.TransactionMethods.ConfirmRequest;
 import io.stratagraph.protocol.transaction.TransactionStatus;
@@ -9,6 +10,7 @@ import io.stratagraph.storage.partition.read.ReadService;
 import io.stratagraph.storage.partition.state.Command;
 import io.stratagraph.storage.partition.state.PartitionContext;
 import io.stratagraph.storage.partition.state.PartitionState;
+import io.stratagraph.storage.partition.state.SplitStep;
 import io.stratagraph.storage.partition.state.TimestampSamples;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +30,8 @@ public final class PartitionLeader {
     public final PullService pulls;
     public final FeedService feed;
     public final RecoveryService recovery;
+    public final SplitService splits;
+    public final ImportService imports;
 
     private final FeedRetention feedRetention;
     private final TimestampSamples attemptSamples = new TimestampSamples();
@@ -44,6 +48,8 @@ public final class PartitionLeader {
         feed = new FeedService(term, reads);
         feedRetention = new FeedRetention(term);
         recovery = new RecoveryService(term);
+        splits = new SplitService(term, reads);
+        imports = new ImportService(term, group);
         proposedWatermark = state.getLowWatermark();
         lastTimestampFetchNanos = term.getNanos();
     }
@@ -53,6 +59,7 @@ public final class PartitionLeader {
         followMap();
         term.quota.replicaLimits.refreshLimits();
         resolutions.adoptPreparedTransactions();
+        splits.followMap();
         recovery.requestRecoveryIfRestarted();
     }
 
@@ -83,7 +90,10 @@ public final class PartitionLeader {
                 case Command.Confirm confirm ->
                     prepares.onVoteApplied(confirm.request().key(), intentStart);
                 case Command.Resolve resolve -> resolutions.onResolveApplied(resolve, intentStart);
-                case Command.ExtendLease lease -> term.clock.onLeaseApplied(lease.timestamp());
+                case Command.ExtendLease lease ->
+                    term.clock.onLeaseApplied(Math.min(lease.timestamp(), term.state.getLeaseTimestamp()));
+                case Command.Split(SplitStep.Import(ImportBatch batch)) -> onBatchApplied(batch);
+                case Command.Split(SplitStep step) -> splits.onStepApplied(step);
                 case Command.RaiseWatermark watermark -> continueClaimExpiry(watermark);
                 case Command.AdvanceRecovery _ -> followMap();
                 case Command.SetSchema _ -> feedRetention.markAndTrim();
@@ -97,12 +107,20 @@ public final class PartitionLeader {
         term.onEntryApplied();
     }
 
+    private void onBatchApplied(ImportBatch batch) {
+        imports.onBatchApplied(batch);
+        if (batch.step() instanceof ImportBatch.Activate) {
+            term.proposeMapChanges(term.context.view().getMap());
+            feedRetention.markAndTrim();
+        }
+    }
+
     /**
      * One watermark command expires a bounded number of claims, so the newest one is repeated until none is left. An older
      * one is not, which keeps a single repetition in flight.
      */
     private void continueClaimExpiry(Command.RaiseWatermark applied) {
-        if (applied.timestamp() == proposedWatermark && term.state.getGraph().mayHaveExpiredClaims(proposedWatermark)) {
+        if (applied.timestamp() == proposedWatermark && term.state.mayExpireClaims(proposedWatermark)) {
             term.batcher.append(applied);
         }
     }
@@ -145,6 +163,7 @@ public final class PartitionLeader {
                 term.context.view().advancePast(proposedWatermark);
             }
         }
+        splits.followMap();
         pulls.trimConsumedRecords();
         term.stream.trimLog();
         feedRetention.markAndTrim();
@@ -155,7 +174,7 @@ public final class PartitionLeader {
     /** Returns a recently issued timestamp if a claim may expire below it, or else 0. Claims must also expire without any write. */
     private long findClaimExpiryTimestamp() {
         if (term.state.getEpochState().getStatus() != RecoveryMethods.Status.SERVING
-                || !term.state.getGraph().mayHaveExpiredClaims(Long.MAX_VALUE)) {
+                || !term.state.mayExpireClaims(Long.MAX_VALUE)) {
             return 0;
         }
         if (term.getNanos() - lastTimestampFetchNanos
@@ -164,13 +183,14 @@ public final class PartitionLeader {
             term.clock.fetchTimestamp();
         }
         long timestamp = term.context.view().getLatestTimestamp();
-        return term.state.getGraph().mayHaveExpiredClaims(timestamp) ? timestamp : 0;
+        return term.state.mayExpireClaims(timestamp) ? timestamp : 0;
     }
 
     public void close() {
         term.end();
         prepares.close();
         resolutions.close();
+        imports.close();
         term.state.getGraph().setLeader(false);
     }
 }

@@ -10,6 +10,7 @@ import io.stratagraph.storage.partition.lock.PendingTransaction;
 import io.stratagraph.storage.partition.state.Command;
 import io.stratagraph.storage.partition.state.EpochState;
 import io.stratagraph.storage.partition.state.IntentLog;
+import io.stratagraph.storage.partition.state.SplitState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -79,7 +80,8 @@ public final class PullService {
             durablePositions.put(request.replicaName(), partition.durablePosition());
         }
         long readTimestamp = request.readTimestamp();
-        if (readTimestamp != PullRequest.NO_TIMESTAMP && !term.clock.admitRead(readTimestamp)) {
+        SplitState split = term.state.getSplit();
+        if (readTimestamp != PullRequest.NO_TIMESTAMP && !split.isRetired() && !term.clock.admitRead(readTimestamp)) {
             return new PullResponse.Unavailable(term.getLeaderHint());
         }
         IntentLog log = term.state.getIntentLog();
@@ -87,6 +89,9 @@ public final class PullService {
             return new PullResponse.Trimmed(log.getEnd());
         }
         int maxByteCount = Math.min(request.maxByteCount(), MAX_BYTE_COUNT);
+        if (split.isRetired() && partition.appliedPosition() == log.getEnd()) {
+            return new PullResponse.Replaced(split.getTargets());
+        }
         // Under another schema, a known write may have further postings.
         long knownTimestamp =
                 partition.knownSchemaVersion() == term.state.getSchema().version()
@@ -96,7 +101,10 @@ public final class PullService {
                 term.state.getSchema().version(),
                 log.getEnd(),
                 loadedRecords != null ? loadedRecords : log.readAfter(partition.appliedPosition(), maxByteCount),
-                collectPendingPostings(knownTimestamp, readTimestamp, PENDING_LIMIT_MULTIPLE * maxByteCount),
+                // Only the pulls from its targets can make a replica fresh after a retired partition.
+                split.isRetired()
+                        ? null
+                        : collectPendingPostings(knownTimestamp, readTimestamp, PENDING_LIMIT_MULTIPLE * maxByteCount),
                 knownTimestamp == PullRequest.NO_TIMESTAMP ? Long.MAX_VALUE : term.locks.getOldestWriteTimestamp());
     }
 

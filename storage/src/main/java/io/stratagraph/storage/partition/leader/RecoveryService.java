@@ -1,5 +1,6 @@
 package io.stratagraph.storage.partition.leader;
 
+import io.stratagraph.model.SlotTable;
 import io.stratagraph.protocol.cluster.RecoveryMethods;
 import io.stratagraph.protocol.cluster.RecoveryMethods.Report;
 import io.stratagraph.protocol.cluster.RecoveryMethods.Status;
@@ -42,7 +43,9 @@ public final class RecoveryService {
 
     /** Asks the metadata leader for a new epoch if the partition waits for one. Called at least once a second. */
     void requestRecoveryIfRestarted() {
-        if (!isRequesting && term.state.getEpochState().getStatus() == Status.RESTARTED) {
+        if (!isRequesting
+                && !term.context.view().getMap().slots().hasState(term.state.getPartition(), SlotTable.State.INCOMING)
+                && term.state.getEpochState().getStatus() == Status.RESTARTED) {
             isRequesting = true;
             term.context
                     .view()

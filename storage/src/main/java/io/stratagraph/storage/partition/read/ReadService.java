@@ -212,6 +212,9 @@ public final class ReadService {
             PendingTransaction blocker = isAdmitted ? blockerFinder.get() : null;
             if (isAdmitted && blocker == null) {
                 finish(null);
+            } else if (readTimestamp > state.getLeaseTimestamp()
+                    && state.getSplit().isRetired()) {
+                refuse("was split, and the request was routed by an earlier cluster map");
             } else if (blockedReadCount > MAX_BLOCKED_READ_COUNT) {
                 refuse("has more than maxBlockedReads=" + MAX_BLOCKED_READ_COUNT);
             } else if (loop.getNanos() - deadlineNanos >= 0) {

@@ -28,7 +28,8 @@ public sealed interface Command
                 Command.NarrowSlots,
                 Command.MarkFeed,
                 Command.TrimFeed,
-                Command.Confirm {
+                Command.Confirm,
+                Command.Split {
     int FORMAT_VERSION = 1;
 
     /** Creates a prepare record, or commits a transaction with a single participant, unless it has a record. */
@@ -80,6 +81,9 @@ public sealed interface Command
 
     /** Creates the commit record of a witness, or an abort record if it does not serve the epoch, unless the transaction has a record. */
     record Confirm(ConfirmRequest request) implements Command {}
+
+    /** Advances a split of which the partition is the source or a target. */
+    record Split(SplitStep step) implements Command {}
 
     /** The encoding of log entries. */
     final class Entries {

@@ -1,6 +1,7 @@
 package io.stratagraph.storage.partition.state;
 
 import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.protocol.split.ImportBatch;
 import io.stratagraph.protocol.transaction.TransactionMethods.ResolveRequest;
 import io.stratagraph.raft.StateMachine;
 import io.stratagraph.runtime.EventLoop;
@@ -77,7 +78,11 @@ public final class EntryPreloader {
 
         void addCommit(PreparedTransaction transaction) {
             encodedBytes += transaction.getRecord().encodedMutations().length;
-            for (Mutation mutation : transaction.getMutations()) {
+            addMutations(transaction.getMutations());
+        }
+
+        void addMutations(List<Mutation> added) {
+            for (Mutation mutation : added) {
                 mutations.add(mutation);
                 rowCount += mutation.findRewrittenVertex() == null ? 0 : 1;
             }
@@ -270,6 +275,10 @@ public final class EntryPreloader {
                 if (transaction != null) {
                     entry.addCommit(transaction);
                 }
+            } else if (command instanceof Command.Split(SplitStep step)
+                    && step.findRecords() instanceof ImportBatch.Records records) {
+                entry.encodedBytes += records.byteCount();
+                records.commits().forEach(commit -> entry.addMutations(commit.mutations()));
             } else if (command instanceof Command.RaiseWatermark watermark) {
                 entry.watermark = Math.max(entry.watermark, watermark.timestamp());
             }

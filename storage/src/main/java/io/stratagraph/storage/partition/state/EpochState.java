@@ -146,4 +146,20 @@ public final class EpochState {
             epochEnds.removeFirst();
         }
     }
+
+    /** Begins the digests of a partition that a split creates. Every other partition has a seed of 0 for it. */
+    void beginCounting() {
+        commitDigests.beginCounting(-1, epoch);
+    }
+
+    /** Makes a target serve the epoch of its source. Its elections so far have lost nothing, since its copy is complete. */
+    void adoptEpoch(long sourceEpoch) {
+        epoch = sourceEpoch;
+        status = Status.SERVING;
+        needsRepair = false;
+    }
+
+    void requireRepair() {
+        needsRepair = true;
+    }
 }

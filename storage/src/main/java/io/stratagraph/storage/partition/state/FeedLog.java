@@ -3,6 +3,7 @@ package io.stratagraph.storage.partition.state;
 import io.stratagraph.model.Version;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.typed.Codecs;
+import io.stratagraph.protocol.feed.FeedEpochEnd;
 import io.stratagraph.protocol.transaction.PrepareRecord;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.WriteBatch;
@@ -49,13 +50,11 @@ public final class FeedLog extends SequencedLog<FeedEntry> {
         public static final long NO_TIME = 0;
     }
 
-    /** No reader has passed {@code leaseTimestamp} in {@code epoch}, unless the partition has lost that lease. */
-    private record EpochEnd(long epoch, long leaseTimestamp) {}
-
-    private record Header(long trimmedPosition, long end, Version highest, long byteCount, List<EpochEnd> epochEnds) {}
+    private record Header(
+            long trimmedPosition, long end, Version highest, long byteCount, List<FeedEpochEnd> epochEnds) {}
 
     private final PartitionKeys keys;
-    private final List<EpochEnd> epochEnds;
+    private final List<FeedEpochEnd> epochEnds;
 
     /** Empty while the log is off. Otherwise the first one is at the trimmed position. */
     private final List<Mark> marks;
@@ -92,6 +91,15 @@ public final class FeedLog extends SequencedLog<FeedEntry> {
         return marks.getFirst().highest;
     }
 
+    /** Returns a version at or above the start and every entry. */
+    public Version getHighestVersion() {
+        return highest;
+    }
+
+    public List<FeedEpochEnd> listEpochEnds() {
+        return List.copyOf(epochEnds);
+    }
+
     /** Returns a view, oldest first. */
     public List<Mark> getMarks() {
         return marks;
@@ -104,13 +112,19 @@ public final class FeedLog extends SequencedLog<FeedEntry> {
 
     /** Returns whether no commit of a later epoch can be at or below a cursor of the ended {@code epoch} at {@code timestamp}. */
     public boolean continuesEpoch(long epoch, long timestamp) {
-        return epochEnds.stream().anyMatch(end -> end.epoch == epoch && timestamp <= end.leaseTimestamp);
+        return epochEnds.stream().anyMatch(end -> end.epoch() == epoch && timestamp <= end.leaseTimestamp());
     }
 
     /** Starts an empty log. {@code startTimestamp} is at least that of every commit and every vote so far. */
     void turnOn(long startTimestamp) {
+        continueFrom(Version.getLastAt(startTimestamp), List.of());
+    }
+
+    /** Starts an empty log after another partition's, whose cursors stay valid. */
+    void continueFrom(Version start, List<FeedEpochEnd> earlierEpochEnds) {
         turnOff();
-        highest = Version.getLastAt(startTimestamp);
+        epochEnds.addAll(earlierEpochEnds);
+        highest = start;
         marks.add(new Mark(Mark.NO_TIME, getEnd(), highest, byteCount));
     }
 
@@ -165,7 +179,7 @@ public final class FeedLog extends SequencedLog<FeedEntry> {
 
     void endEpoch(long epoch, long leaseTimestamp) {
         if (isOn()) {
-            epochEnds.add(new EpochEnd(epoch, leaseTimestamp));
+            epochEnds.add(new FeedEpochEnd(epoch, leaseTimestamp));
             if (epochEnds.size() > MAX_EPOCH_END_COUNT) {
                 epochEnds.removeFirst();
             }

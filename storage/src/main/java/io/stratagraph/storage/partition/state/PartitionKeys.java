@@ -28,7 +28,9 @@ public record PartitionKeys(int partition) {
         INTENTS,
         GRAPH,
         /** The header and the marks of the feed log, and one key per segment. Empty until the log is first turned on. */
-        FEED
+        FEED,
+        /** One key, and only in a partition that a split has read or created. */
+        SPLIT
     }
 
     public static byte[] getMetadataPrefix() {
@@ -56,6 +58,10 @@ public record PartitionKeys(int partition) {
 
     public byte[] getPrefix() {
         return new byte[] {PARTITION_TAG, (byte) (partition >> Byte.SIZE), (byte) partition};
+    }
+
+    public byte[] getGraphPrefix() {
+        return getPrefix(Section.GRAPH);
     }
 
     byte[] getPrefix(Section section) {

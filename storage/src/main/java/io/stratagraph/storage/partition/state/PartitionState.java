@@ -40,6 +40,7 @@ public final class PartitionState implements AutoCloseable {
     private final IntentLog intentLog;
     private final FeedLog feedLog;
     private final EpochState epochState;
+    private final SplitState split;
     private final Consumer<IntentRecord> intentSink;
     private final ApplyBudget.Share applyShare;
 
@@ -95,6 +96,7 @@ public final class PartitionState implements AutoCloseable {
         applyShare = context.applyBudget().openShare();
         graph = context.engine().open(keys.getPrefix(Section.GRAPH));
         graph.setSchema(schema);
+        split = new SplitState(this, keys, context.store());
     }
 
     public void apply(Command command) {
@@ -107,10 +109,17 @@ public final class PartitionState implements AutoCloseable {
                 }
             }
             case Command.Confirm confirm -> applyConfirm(confirm.request());
-            case Command.ExtendLease lease -> leaseTimestamp = Math.max(leaseTimestamp, lease.timestamp());
+            case Command.Split(SplitStep step) -> split.applyStep(step);
+            case Command.ExtendLease lease -> {
+                if (!split.isFrozen()) {
+                    leaseTimestamp = Math.max(leaseTimestamp, lease.timestamp());
+                }
+            }
             case Command.RaiseWatermark watermark -> {
                 lowWatermark = Math.max(lowWatermark, watermark.timestamp());
-                graph.expireClaims(lowWatermark);
+                if (!split.isSource()) {
+                    graph.expireClaims(lowWatermark);
+                }
             }
             case Command.SetSchema change -> {
                 if (change.schema().version() > schema.version()) {
@@ -162,6 +171,7 @@ public final class PartitionState implements AutoCloseable {
         return command instanceof Command.Prepare(PreparedTransaction transaction)
                         && transaction.getRecord().hasSingleParticipant()
                         && transaction.getRecord().schemaVersion() == schema.version()
+                        && !split.isFrozen()
                         && mayGetRecord(transaction.getRecord().key())
                 ? new SlicedCommit(graph, transaction, transaction.getMinCommitTimestamp())
                 : null;
@@ -202,6 +212,7 @@ public final class PartitionState implements AutoCloseable {
             return;
         }
         if (step.status() == RecoveryMethods.Status.SUSPENDED) {
+            split.onSuspended();
             endFeedEpoch();
         } else if (epochState.getStatus() == RecoveryMethods.Status.REPAIRING) {
             // The logs of all partitions may hold parts of lost transactions.
@@ -225,7 +236,9 @@ public final class PartitionState implements AutoCloseable {
         if (!admitRecord(record.key())) {
             return;
         }
-        if (record.schemaVersion() != schema.version()) {
+        if (split.isFrozen()) {
+            outcomes.addAbort(record.key(), AbortReason.WRONG_PARTITION);
+        } else if (record.schemaVersion() != schema.version()) {
             outcomes.addAbort(record.key(), AbortReason.SCHEMA_CHANGED);
         } else if (record.hasSingleParticipant()) {
             commit(transaction, transaction.getMinCommitTimestamp());
@@ -239,7 +252,9 @@ public final class PartitionState implements AutoCloseable {
         if (!admitRecord(request.key())) {
             return;
         }
-        if (epochState.servesEpoch(request.epoch())) {
+        if (split.isFrozen()) {
+            outcomes.addAbort(request.key(), AbortReason.WRONG_PARTITION);
+        } else if (epochState.servesEpoch(request.epoch())) {
             recordCommit(
                     request.key(),
                     request.commitTimestamp(),
@@ -300,6 +315,10 @@ public final class PartitionState implements AutoCloseable {
     private void recordCommit(TransactionKey key, long commitTimestamp, int[] participants) {
         outcomes.addCommit(key, commitTimestamp, participants);
         epochState.recordCommit(key.id(), participants);
+        raiseHighestCommitTimestamp(commitTimestamp);
+    }
+
+    void raiseHighestCommitTimestamp(long commitTimestamp) {
         highestCommitTimestamp = Math.max(highestCommitTimestamp, commitTimestamp);
     }
 
@@ -358,6 +377,7 @@ public final class PartitionState implements AutoCloseable {
                 .writeTo(keys, batch);
         prepared.writeChanges(batch);
         outcomes.writeChanges(batch);
+        split.writeChanges(batch);
         return new Changes(
                 appliedIndex,
                 batch,
@@ -403,6 +423,15 @@ public final class PartitionState implements AutoCloseable {
 
     public ApplyBudget.Share getApplyShare() {
         return applyShare;
+    }
+
+    public SplitState getSplit() {
+        return split;
+    }
+
+    /** Returns whether a watermark at {@code timestamp} may remove a claim. */
+    public boolean mayExpireClaims(long timestamp) {
+        return !split.isSource() && graph.mayHaveExpiredClaims(timestamp);
     }
 
     public EpochState getEpochState() {

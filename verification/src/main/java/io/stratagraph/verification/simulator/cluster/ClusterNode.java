@@ -13,6 +13,7 @@ import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.storage.StorageNode;
+import io.stratagraph.storage.placement.SplitPolicy;
 import io.stratagraph.transaction.SearchRefreshPolicy;
 import io.stratagraph.transaction.TransactionManager;
 import io.stratagraph.transaction.cache.CacheOptions;
@@ -43,6 +44,7 @@ public final class ClusterNode {
     private @Nullable FrontCache cache;
     private @Nullable StorageNode storage;
     private @Nullable NodeRuntime lastRuntime;
+    private SplitPolicy splitPolicy = SplitPolicy.MANUAL;
     private boolean isRetired;
 
     ClusterNode(SimulatedNode machine, NodeConfig config, SimulatedLayout layout, RandomGenerator random) {
@@ -75,6 +77,14 @@ public final class ClusterNode {
                 config.cacheBytes(),
                 config.featureVersions(),
                 config.initialSlots());
+    }
+
+    /** Applies to the running storage process and to later ones. */
+    public void setSplitPolicy(SplitPolicy policy) {
+        splitPolicy = policy;
+        if (storage != null) {
+            storage.setSplitPolicy(policy);
+        }
     }
 
     /** Starts a process unless one is running or the node is retired. A storage node draws its loop count anew. */
@@ -166,6 +176,7 @@ public final class ClusterNode {
                         runtime.failNode("Cannot open the storage node", error);
                     } else {
                         storage = node;
+                        node.setSplitPolicy(splitPolicy);
                         node.start();
                     }
                 });

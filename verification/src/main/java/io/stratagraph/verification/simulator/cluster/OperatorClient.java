@@ -47,8 +47,11 @@ public final class OperatorClient {
 
     /** Runs {@code node decommission} for {@code lostNodes} and {@code cluster recover}, both with {@code --accept-data-loss}. */
     public CompletableFuture<?> acceptDataLoss(Supplier<List<String>> lostNodes, Consumer<Outage> outageListener) {
+        int nextId = cluster.getInitialSlots().getNextPartitionId();
         List<Integer> partitions = IntStream.concat(
-                        IntStream.of(ClusterMap.METADATA_PARTITION),
+                        IntStream.concat(
+                                IntStream.of(ClusterMap.METADATA_PARTITION),
+                                IntStream.range(nextId, nextId + SlotTables.SPLIT_ID_COUNT)),
                         cluster.getInitialSlots().getEntries().stream().mapToInt(SlotTable.Entry::partition))
                 .boxed()
                 .toList();

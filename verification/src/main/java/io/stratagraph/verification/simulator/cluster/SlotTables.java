@@ -17,18 +17,22 @@ public final class SlotTables {
 
     private static final int SMALL_ID_COUNT = 8;
 
+    /** More ids than the splits of a run take. */
+    static final int SPLIT_ID_COUNT = 1024;
+
     private SlotTables() {}
 
     /**
      * Returns the table of a new cluster, or equally often one as splits leave it, which needs feature version 4: sparse ids in
-     * random order, uneven ranges, and sometimes an empty incoming or retired partition.
+     * random order, and uneven ranges.
      */
     public static SlotTable drawTable(int servingCount, RandomGenerator random) {
         if (random.nextBoolean()) {
             return SlotTable.divideEvenly(servingCount);
         }
         // Small ids are also valid indexes, so a confusion of the two gives a wrong result instead of an exception.
-        int idCount = random.nextBoolean() ? servingCount + SMALL_ID_COUNT : SlotTable.PARTITION_ID_COUNT;
+        int idCount =
+                random.nextBoolean() ? servingCount + SMALL_ID_COUNT : SlotTable.PARTITION_ID_COUNT - SPLIT_ID_COUNT;
         PrimitiveIterator.OfInt ids = random.ints(0, idCount).distinct().iterator();
         int[] boundaries = random.ints(1, BOUNDARY_COUNT)
                 .distinct()
@@ -42,13 +46,6 @@ public final class SlotTables {
                     index == 0 ? 0 : boundaries[index - 1],
                     index == boundaries.length ? Slots.SLOT_COUNT : boundaries[index]);
             entries.add(new Entry(ids.nextInt(), slots, State.SERVING));
-        }
-        if (random.nextInt(4) == 0) {
-            entries.add(new Entry(
-                    ids.nextInt(), new SlotRange(0, entries.getFirst().slots().end() / 2), State.INCOMING));
-        }
-        if (random.nextInt(4) == 0) {
-            entries.add(new Entry(ids.nextInt(), SlotRange.ALL, State.RETIRED));
         }
         return new SlotTable(entries, idCount);
     }

@@ -106,12 +106,17 @@ public final class FaultInjector implements SimulatedNetwork.Interceptor {
         seenMethodIds.set(message.getMethod().id());
         if (!triggers.isEmpty()
                 && triggers.remove(new Trigger(message.getMethod().id(), message.isRequest()))) {
-            ClusterNode victim =
-                    cluster.getNode((random.nextBoolean() ? message.getSource() : message.getTarget()).getName());
-            simulation.schedule(
-                    random.nextBoolean() ? 0 : random.nextLong(MAX_STRIKE_DELAY_NANOS), () -> injectFault(victim));
+            injectFaultAt(message);
         }
         return false;
+    }
+
+    /** Injects a fault at the sender or the receiver of {@code message} within the next moments, unless the injector is stopped. */
+    public void injectFaultAt(SimulatedMessage message) {
+        ClusterNode victim =
+                cluster.getNode((random.nextBoolean() ? message.getSource() : message.getTarget()).getName());
+        simulation.schedule(
+                random.nextBoolean() ? 0 : random.nextLong(MAX_STRIKE_DELAY_NANOS), () -> injectFault(victim));
     }
 
     private void armTrigger() {

@@ -1,0 +1,2 @@
+/** The messages with which a partition is split. */
+package io.stratagraph.protocol.split;

@@ -1,0 +1,284 @@
+package io.stratagraph.storage.partition.leader;
+
+import io.stratagraph.model.SlotTable;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.Timestamps;
+import io.stratagraph.model.Version;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.split.ImportBatch;
+import io.stratagraph.protocol.split.SplitMethods.ImportResponse;
+import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.work.WorkClass;
+import io.stratagraph.storage.graph.CopyReader;
+import io.stratagraph.storage.graph.GraphSnapshot;
+import io.stratagraph.storage.partition.read.ReadService;
+import io.stratagraph.storage.partition.state.Command;
+import io.stratagraph.storage.partition.state.PartitionState;
+import io.stratagraph.storage.partition.state.SplitState.Phase;
+import io.stratagraph.storage.partition.state.SplitStep;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies a source partition to its targets, within one term of its leader. It changes nothing that requests see, apart from the freeze.
+ *
+ * <ol>
+ *   <li>The source logs its commits. The driver then pins a new timestamp, and sends that snapshot.
+ *   <li>It replays the later commits until few remain, and every replica of the targets keeps up.
+ *   <li>The source freezes, and its prepared transactions resolve. If that takes too long, it unfreezes and continues to replay.
+ *   <li>The targets get the last commits and the source's lease.
+ * </ol>
+ */
+final class TransferDriver {
+    private static final Logger LOG = LoggerFactory.getLogger(TransferDriver.class);
+    private static final int PAGE_ENTRY_COUNT = 4096;
+
+    /** About what one call replays, and so what writes wait for. */
+    private static final int MAX_FROZEN_REPLAY_COUNT = 1024;
+
+    private static final int MAX_FREEZE_COUNT = 10;
+
+    /** A target refuses transactions that began before the snapshot. It gets as much history as a new leader has, by this share of the window. */
+    private static final int HISTORY_WINDOW_DIVISOR = 12;
+
+    /** Outlasts the handover, so that reads do not wait for it. */
+    private static final long FROZEN_LEASE_LENGTH = Timestamps.fromMillis(1_000);
+
+    private static final long DRAIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long FREEZE_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long ACTIVATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long TARGET_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
+    private static final long WARMING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long STEP_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long REPLAY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private final LeaderTerm term;
+    private final PartitionState state;
+    private final EventLoop loop;
+    private final ReadService reads;
+    private final List<SlotTable.Entry> targets;
+    private final Schema schema;
+    private final long epoch;
+
+    /** By first slot. */
+    private final NavigableMap<Integer, TargetChannel> channels = new TreeMap<>();
+
+    private long snapshotTimestamp;
+    private long snapshotNanos;
+    private long copiedCount;
+    private int freezeCount;
+    private long freezeNanos;
+    private String progress = "starting";
+
+    TransferDriver(LeaderTerm term, ReadService reads, List<SlotTable.Entry> targets) {
+        this.term = term;
+        this.state = term.state;
+        this.loop = term.context.loop();
+        this.reads = reads;
+        this.targets = targets;
+        this.schema = state.getSchema();
+        this.epoch = state.getEpochState().getEpoch();
+    }
+
+    List<Integer> listTargetIds() {
+        return targets.stream().map(SlotTable.Entry::partition).toList();
+    }
+
+    String getProgress() {
+        return progress;
+    }
+
+    /** Returns how long the source has been frozen. */
+    long getFrozenMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(loop.getNanos() - freezeNanos);
+    }
+
+    /** Completes when every target is activated. After a failure, the caller must have the targets deleted. */
+    CompletableFuture<Void> runTransfer() {
+        return logStep(new SplitStep.Begin(listTargetIds()), Phase.COPYING).thenCompose(_ -> {
+            CommitReplay replay = new CommitReplay(term.context, state.getFeedLog());
+            return pinSnapshot().thenCompose(this::copySnapshot).thenCompose(_ -> handOver(replay));
+        });
+    }
+
+    private CompletableFuture<GraphSnapshot> pinSnapshot() {
+        return term.context
+                .view()
+                .getTimestamp()
+                .thenCompose(timestamp -> reads.waitForAllWrites(timestamp).thenApply(refusal -> {
+                    requireValidTransfer();
+                    if (refusal != null) {
+                        throw StratagraphException.retryable("the source has an unresolved write, or no lease");
+                    }
+                    snapshotTimestamp = timestamp;
+                    snapshotNanos = loop.getNanos();
+                    return state.getGraph().pin(timestamp);
+                }));
+    }
+
+    private CompletableFuture<Void> copySnapshot(GraphSnapshot snapshot) {
+        for (SlotTable.Entry target : targets) {
+            TargetChannel channel = new TargetChannel(term.context, target, snapshotTimestamp);
+            channel.addStep(new ImportBatch.Open(state.getFeatureVersion(), target.slots(), schema));
+            channels.put(target.slots().start(), channel);
+        }
+        return copyPages(snapshot.getCopyReader())
+                .whenComplete((_, _) -> snapshot.close())
+                .thenRun(() -> LOG.info(
+                        "Partition={} has copied keyCount={} in millis={}",
+                        state.getPartition(),
+                        copiedCount,
+                        TimeUnit.NANOSECONDS.toMillis(loop.getNanos() - snapshotNanos)));
+    }
+
+    /** Reads a page while the previous one is sent. Ends only when no page is being read. */
+    private CompletableFuture<Void> copyPages(CopyReader reader) {
+        progress = "%d%% copied".formatted(reader.getPercent());
+        CompletableFuture<?> sent = sendBatches(WorkClass.BACKGROUND, TARGET_TIMEOUT_NANOS);
+        if (reader.isFinished()) {
+            return sent.thenRun(() -> channels.values().forEach(TargetChannel::endCopy));
+        }
+        return loop.runInBackground(() -> reader.readPage(PAGE_ENTRY_COUNT))
+                .thenCompose(page -> sent.thenCompose(_ -> {
+                    requireValidTransfer();
+                    copiedCount += page.mutations().size();
+                    // The target has no dropped index whose claims it would sweep.
+                    page.mutations()
+                            .removeIf(mutation -> mutation instanceof Mutation.PutClaim claim
+                                    && schema.hasDroppedIndex(claim.key().getIndexId()));
+                    routeMutations(Version.getLastAt(snapshotTimestamp), page.mutations(), page.byteCount());
+                    return copyPages(reader);
+                }));
+    }
+
+    private CompletableFuture<Void> handOver(CommitReplay replay) {
+        progress = "replaying recent writes";
+        return catchUp(replay, loop.getNanos())
+                .thenCompose(_ -> term.context.view().getTimestamp())
+                .thenCompose(timestamp -> {
+                    progress = "switching";
+                    freezeNanos = loop.getNanos();
+                    return logStep(new SplitStep.Freeze(timestamp + FROZEN_LEASE_LENGTH), Phase.FROZEN);
+                })
+                .thenCompose(
+                        _ -> waitUntil(() -> state.getPreparedTransactions().isEmpty()
+                                || loop.getNanos() - freezeNanos > DRAIN_TIMEOUT_NANOS))
+                .thenCompose(_ ->
+                        state.getPreparedTransactions().isEmpty() ? activateTargets(replay) : postponeHandover(replay));
+    }
+
+    private CompletableFuture<Void> postponeHandover(CommitReplay replay) {
+        if (++freezeCount == MAX_FREEZE_COUNT) {
+            throw StratagraphException.retryable(
+                    "the source's transactions did not resolve in any of freezeCount=" + freezeCount);
+        }
+        progress = "waiting for unresolved transactions";
+        return logStep(new SplitStep.Unfreeze(), Phase.COPYING)
+                .thenCompose(_ -> loop.delay(FREEZE_RETRY_DELAY_NANOS))
+                .thenCompose(_ -> handOver(replay));
+    }
+
+    /** A copy that only a majority has could be lost with data that every replica of the source has long had, so all replicas must keep up. */
+    private CompletableFuture<Void> catchUp(CommitReplay replay, long startNanos) {
+        return replayPage(replay)
+                .thenCompose(_ -> Futures.collectAll(channels.values().stream()
+                        .map(channel -> channel.sendBatches(WorkClass.BACKGROUND, TARGET_TIMEOUT_NANOS))
+                        .toList()))
+                .thenCompose(responses -> {
+                    if (replay.getRemainingCount() > MAX_FROZEN_REPLAY_COUNT) {
+                        return catchUp(replay, loop.getNanos());
+                    }
+                    long waitNanos = loop.getNanos() - startNanos;
+                    boolean isReplicated = responses.stream().allMatch(ImportResponse::isReplicated);
+                    if (!isReplicated && waitNanos > TARGET_TIMEOUT_NANOS) {
+                        throw StratagraphException.retryable("a replica of a target does not keep up");
+                    }
+                    boolean isWarm = waitNanos > WARMING_TIMEOUT_NANOS
+                            || responses.stream().allMatch(ImportResponse::isWarm);
+                    boolean hasHistory = loop.getNanos() - snapshotNanos
+                            >= term.context.options().historyWindow().toNanos() / HISTORY_WINDOW_DIVISOR;
+                    return isReplicated && isWarm && hasHistory
+                            ? CompletableFuture.completedFuture(null)
+                            : loop.delay(REPLAY_POLL_NANOS).thenCompose(_ -> catchUp(replay, startNanos));
+                });
+    }
+
+    /** The source is frozen and has no prepared transaction, so its feed log is complete. */
+    private CompletableFuture<Void> activateTargets(CommitReplay replay) {
+        return replayPage(replay).thenCompose(_ -> {
+            if (replay.getRemainingCount() > 0) {
+                return sendBatches(WorkClass.COMMIT, ACTIVATION_TIMEOUT_NANOS)
+                        .thenCompose(_ -> activateTargets(replay));
+            }
+            ImportBatch.Activate activation = new ImportBatch.Activate(
+                    state.getPartition(),
+                    epoch,
+                    state.getLeaseTimestamp(),
+                    state.getHighestCommitTimestamp(),
+                    state.getFeedLog().getHighestVersion(),
+                    state.getFeedLog().listEpochEnds());
+            channels.values().forEach(channel -> channel.addStep(activation));
+            return sendBatches(WorkClass.COMMIT, ACTIVATION_TIMEOUT_NANOS).thenRun(() -> {});
+        });
+    }
+
+    private CompletableFuture<Void> replayPage(CommitReplay replay) {
+        requireValidTransfer();
+        return replay.readPage(snapshotTimestamp).thenAccept(commits -> {
+            requireValidTransfer();
+            commits.forEach(commit -> routeMutations(commit.version(), commit.mutations(), commit.byteCount()));
+        });
+    }
+
+    private void routeMutations(Version version, List<Mutation> mutations, long byteCount) {
+        int meanBytes = (int) (byteCount / Math.max(1, mutations.size()));
+        for (Mutation mutation : mutations) {
+            Objects.requireNonNull(channels.floorEntry(mutation.getSlot()))
+                    .getValue()
+                    .addMutation(version, mutation, meanBytes);
+        }
+    }
+
+    private CompletableFuture<?> sendBatches(WorkClass workClass, long timeoutNanos) {
+        return Futures.collectAll(channels.values().stream()
+                .filter(TargetChannel::hasUnsentBatches)
+                .map(channel -> channel.sendBatches(workClass, timeoutNanos))
+                .toList());
+    }
+
+    private CompletableFuture<Void> logStep(SplitStep step, Phase nextPhase) {
+        term.batcher.append(new Command.Split(step));
+        return waitUntil(() -> state.getSplit().getPhase() == nextPhase);
+    }
+
+    /** Also expedites the decisions that the leader holds back. */
+    private CompletableFuture<Void> waitUntil(BooleanSupplier condition) {
+        requireValidTransfer();
+        term.batcher.expedite();
+        return condition.getAsBoolean()
+                ? CompletableFuture.completedFuture(null)
+                : loop.delay(STEP_POLL_NANOS).thenCompose(_ -> waitUntil(condition));
+    }
+
+    /** The targets apply the copy under one schema, so a change of the schema takes precedence over the split. */
+    private void requireValidTransfer() {
+        if (term.isEnded() || !state.getEpochState().servesEpoch(epoch)) {
+            throw StratagraphException.retryable("the leader of the source has changed");
+        }
+        if (state.getSchema().version() != schema.version()) {
+            throw StratagraphException.retryable("the schema has changed");
+        }
+        if (term.context.view().getMap().slots().isDeleted(targets.getFirst().partition())) {
+            throw StratagraphException.retryable("the targets were deleted");
+        }
+    }
+}

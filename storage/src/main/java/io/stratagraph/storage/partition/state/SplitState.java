@@ -1,0 +1,216 @@
+package io.stratagraph.storage.partition.state;
+
+import io.stratagraph.model.Slots;
+import io.stratagraph.model.Version;
+import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.codec.typed.Codecs;
+import io.stratagraph.protocol.cluster.Recovery;
+import io.stratagraph.protocol.split.ImportBatch;
+import io.stratagraph.runtime.KeyValueReader;
+import io.stratagraph.runtime.WriteBatch;
+import io.stratagraph.storage.partition.state.PartitionKeys.Section;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a partition's replicated state that a split changes, in its source and in its targets. It stores nothing until then.
+ *
+ * <p>Invariant: an activated target has exactly the graph of the frozen source in its slots. The source therefore expires no claim
+ * from {@link SplitStep.Begin} on, since its feed log would not show that.
+ *
+ * <p>The freeze and the activation count as one common commit, so a recovery notices if only one of the two partitions has lost its step.
+ */
+public final class SplitState {
+    /** The ordinal is stored. */
+    public enum Phase {
+        /** Neither a source nor an incomplete target. */
+        IDLE,
+        /** A target that is not activated. */
+        IMPORTING,
+        COPYING,
+        FROZEN,
+        RETIRED
+    }
+
+    private record Stored(
+            Phase phase,
+            List<Integer> targets,
+            long beginEpoch,
+            long snapshotTimestamp,
+            long nextSequence,
+            @Nullable Version feedStart) {}
+
+    private static final Codec<Stored> CODEC = Codecs.forType(Stored.class).withFormatVersion("split state", 1);
+
+    private final PartitionState state;
+    private final byte[] key;
+    private Phase phase;
+
+    /** Of a source: its targets, and the recovery epoch in which it began. */
+    private List<Integer> targets;
+
+    private long beginEpoch;
+
+    /** Of a partition that a split has created: the lowest readable snapshot, the batches applied, and the first start of its feed log. */
+    private long snapshotTimestamp;
+
+    private long nextSequence;
+    private @Nullable Version feedStart;
+
+    private boolean isChanged;
+
+    /** {@code state} must have its graph. */
+    SplitState(PartitionState state, PartitionKeys keys, KeyValueReader store) {
+        this.state = state;
+        this.key = keys.getPrefix(Section.SPLIT);
+        byte[] value = store.get(key);
+        Stored stored = value == null ? new Stored(Phase.IDLE, List.of(), 0, 0, 0, null) : CODEC.fromBytes(value);
+        phase = stored.phase;
+        targets = stored.targets;
+        beginEpoch = stored.beginEpoch;
+        snapshotTimestamp = stored.snapshotTimestamp;
+        nextSequence = stored.nextSequence;
+        feedStart = stored.feedStart;
+        if (snapshotTimestamp > 0) {
+            state.getGraph().collectHistory(snapshotTimestamp);
+        }
+    }
+
+    public Phase getPhase() {
+        return phase;
+    }
+
+    /** Returns whether the partition has targets that are incoming or have replaced it. */
+    public boolean isSource() {
+        return phase == Phase.COPYING || isFrozen();
+    }
+
+    /** Returns whether no further transaction can prepare, and the lease is final. */
+    public boolean isFrozen() {
+        return phase == Phase.FROZEN || isRetired();
+    }
+
+    public boolean isRetired() {
+        return phase == Phase.RETIRED;
+    }
+
+    public List<Integer> getTargets() {
+        return targets;
+    }
+
+    public long getBeginEpoch() {
+        return beginEpoch;
+    }
+
+    /** Returns the sequence of the next batch of the transfer with {@code transferTimestamp}, or 0 unless this is its target. */
+    public long getNextSequence(long transferTimestamp) {
+        return transferTimestamp == snapshotTimestamp ? nextSequence : 0;
+    }
+
+    /** Returns whether the feed log has every commit since the split that created the partition. */
+    public boolean continuesFeedOfSource() {
+        FeedLog log = state.getFeedLog();
+        return log.isOn() && log.getStart().equals(feedStart);
+    }
+
+    void applyStep(SplitStep step) {
+        isChanged = true;
+        switch (step) {
+            case SplitStep.Begin begin
+            when phase == Phase.IDLE -> {
+                phase = Phase.COPYING;
+                targets = begin.targets();
+                beginEpoch = state.getEpochState().getEpoch();
+                if (!state.getFeedLog().isOn()) {
+                    state.getFeedLog().turnOn(state.getHighestCommitTimestamp());
+                }
+            }
+            case SplitStep.Freeze freeze
+            when phase == Phase.COPYING -> {
+                state.apply(new Command.ExtendLease(freeze.leaseTimestamp()));
+                phase = Phase.FROZEN;
+                targets.forEach(target -> recordHandover(target, getHandoverId(target)));
+            }
+            case SplitStep.Unfreeze _
+            when phase == Phase.FROZEN -> {
+                phase = Phase.COPYING;
+                targets.forEach(target -> recordHandover(target, -getHandoverId(target)));
+            }
+            case SplitStep.Cancel _ when isSource() -> endTransfer(Phase.IDLE);
+            case SplitStep.Retire _ when phase == Phase.FROZEN -> endTransfer(Phase.RETIRED);
+            case SplitStep.Import(ImportBatch batch) -> applyBatch(batch);
+            default -> {}
+        }
+    }
+
+    /** Only a partition that the cluster map requires takes part in a recovery, so an incomplete target has lost the end of its log. */
+    void onSuspended() {
+        if (phase == Phase.IMPORTING) {
+            phase = Phase.IDLE;
+            isChanged = true;
+            state.getEpochState().requireRepair();
+        }
+    }
+
+    void writeChanges(WriteBatch batch) {
+        if (isChanged) {
+            isChanged = false;
+            batch.put(
+                    key,
+                    CODEC.toBytes(new Stored(phase, targets, beginEpoch, snapshotTimestamp, nextSequence, feedStart)));
+        }
+    }
+
+    private void endTransfer(Phase nextPhase) {
+        phase = nextPhase;
+        if (state.getSchema().feed() == null) {
+            state.getFeedLog().turnOff();
+        }
+    }
+
+    private void applyBatch(ImportBatch batch) {
+        boolean isNext = batch.step() instanceof ImportBatch.Open
+                ? snapshotTimestamp == 0 && state.getEpochState().getEpoch() == Recovery.FIRST_EPOCH
+                : phase == Phase.IMPORTING && batch.sequence() == getNextSequence(batch.snapshotTimestamp());
+        if (!isNext) {
+            return;
+        }
+        nextSequence++;
+        switch (batch.step()) {
+            case ImportBatch.Open open -> {
+                phase = Phase.IMPORTING;
+                snapshotTimestamp = batch.snapshotTimestamp();
+                state.getGraph().collectHistory(snapshotTimestamp);
+                state.getEpochState().beginCounting();
+                state.apply(new Command.RaiseFeatureVersion(open.featureVersion()));
+                state.apply(new Command.NarrowSlots(open.slots()));
+                state.apply(new Command.SetSchema(open.schema()));
+            }
+            // The index replicas have these postings from the source.
+            case ImportBatch.Records records ->
+                records.commits()
+                        .forEach(commit -> state.getGraph().apply(commit.version(), commit.mutations(), _ -> {}));
+            case ImportBatch.Activate activate -> applyActivation(activate);
+        }
+    }
+
+    private void applyActivation(ImportBatch.Activate activate) {
+        phase = Phase.IDLE;
+        state.raiseHighestCommitTimestamp(activate.highestCommitTimestamp());
+        state.apply(new Command.ExtendLease(Math.max(activate.leaseTimestamp(), activate.highestCommitTimestamp())));
+        state.getEpochState().adoptEpoch(activate.epoch());
+        recordHandover(activate.source(), getHandoverId(state.getPartition()));
+        if (state.getSchema().feed() != null) {
+            feedStart = activate.feedStart();
+            state.getFeedLog().continueFrom(feedStart, activate.feedEpochEnds());
+        }
+    }
+
+    private void recordHandover(int otherPartition, long id) {
+        state.getEpochState().recordCommit(id, new int[] {otherPartition});
+    }
+
+    private static long getHandoverId(int target) {
+        return Slots.hash(target);
+    }
+}

@@ -1,0 +1,39 @@
+package io.stratagraph.storage.partition.state;
+
+import io.stratagraph.protocol.split.ImportBatch;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A change of a {@link SplitState}. One that does not fit the phase has no effect. */
+public sealed interface SplitStep
+        permits SplitStep.Begin,
+                SplitStep.Freeze,
+                SplitStep.Unfreeze,
+                SplitStep.Cancel,
+                SplitStep.Retire,
+                SplitStep.Import {
+    /** Makes the source log its commits for {@code targets}, and stop expiring claims. */
+    record Begin(List<Integer> targets) implements SplitStep {}
+
+    /** Makes the source abort every later prepare and confirmation, and serve no read above {@code leaseTimestamp} or an earlier lease. */
+    record Freeze(long leaseTimestamp) implements SplitStep {}
+
+    /** Reverts a {@link Freeze}. Only the leader that began the transfer proposes it, and only before it activates a target. */
+    record Unfreeze() implements SplitStep {}
+
+    /** Records that the cluster map has deleted the targets. */
+    record Cancel() implements SplitStep {}
+
+    /** Records that the cluster map has switched to the targets. */
+    record Retire() implements SplitStep {}
+
+    /** The only step of a target. */
+    record Import(ImportBatch batch) implements SplitStep {}
+
+    /** Returns the records that the step applies to the graph, or null. */
+    default ImportBatch.@Nullable Records findRecords() {
+        return this instanceof Import(ImportBatch batch) && batch.step() instanceof ImportBatch.Records records
+                ? records
+                : null;
+    }
+}
