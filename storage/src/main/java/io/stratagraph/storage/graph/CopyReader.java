@@ -58,7 +58,7 @@ public final class CopyReader {
     /** Returns the share of the keys that was read, as if each key space had the same number. */
     public int getPercent() {
         long hash = cursor == null ? 0 : Integer.toUnsignedLong((int) layout.getHeader(cursor));
-        return (int) ((100L * spaceIndex + (100 * hash >>> Integer.SIZE)) / SPACES.size());
+        return (int) ((100L * spaceIndex + ((100 * hash) >>> Integer.SIZE)) / SPACES.size());
     }
 
     private Mutation decodeEntry(KeySpace space, byte[] key, byte[] value) {

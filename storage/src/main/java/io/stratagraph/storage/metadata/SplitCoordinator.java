@@ -248,9 +248,25 @@ public final class SplitCoordinator implements AutoCloseable {
             notice = null;
             return;
         }
+        cancelOnDecommission(status.map());
         collector.collectPartitions(leader, status);
         if (policy.isAutomatic() && !isAttemptRunning) {
             splitIfDue(leader, status);
+        }
+    }
+
+    /** No replica of a target moves, so the decommission would wait for the whole copy. */
+    private void cancelOnDecommission(ClusterMap map) {
+        for (int target : map.slots().listPartitions(State.INCOMING)) {
+            for (String name : map.listReplicas(target)) {
+                if (map.findDecommissionState(name) != null) {
+                    endTransfer(new SplitMethods.TransferEnd(
+                            map.getPartitionOfSlot(map.slots().getRange(target).start()),
+                            target,
+                            name + " is being decommissioned"));
+                    return;
+                }
+            }
         }
     }
 

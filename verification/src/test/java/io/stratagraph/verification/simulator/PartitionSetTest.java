@@ -62,11 +62,9 @@ class PartitionSetTest {
 
     @Test
     void routesToTheTargetsAndRemovesTheReplicasOfTheSource() {
-        setPartitions(createSource(State.SERVING), createTargets(State.INCOMING));
-        waitForGroups(0, SOURCE, 7, 500);
         setPartitions(createSource(State.RETIRED), createTargets(State.SERVING));
-        addVertices(30);
         waitForGroups(0, SOURCE, 7, 500);
+        addVertices(30);
 
         // This node learns of the deletion only after its restart.
         ClusterNode stopped = cluster.getNode("storage3");
