@@ -16,6 +16,7 @@ import io.stratagraph.runtime.process.RuntimeOptions;
 import io.stratagraph.server.warmup.WarmUp;
 import io.stratagraph.storage.StorageNode;
 import io.stratagraph.storage.partition.state.PartitionOptions;
+import io.stratagraph.storage.placement.SplitPolicy;
 import io.stratagraph.transaction.cache.CacheOptions;
 import io.stratagraph.transaction.cache.FrontCache;
 import java.io.IOException;
@@ -80,7 +81,12 @@ final class NodeProcess {
         finishStart(lanes.getFirst(), server::close);
     }
 
-    void startStorage(Path dataDirectory, int dataLoopCount, Duration rebuildDelay, RaftOptions raftOptions) {
+    void startStorage(
+            Path dataDirectory,
+            int dataLoopCount,
+            Duration rebuildDelay,
+            RaftOptions raftOptions,
+            SplitPolicy splitPolicy) {
         NettyRuntime runtime = createStatefulRuntime(dataDirectory, StorageLoops.computeTotalLoopCount(dataLoopCount));
         StorageNode node = runtime.callAndWait(() -> StorageNode.open(
                         runtime,
@@ -91,6 +97,7 @@ final class NodeProcess {
                 .join();
         node.setWarm(false);
         node.setCompiling(true);
+        node.setSplitPolicy(splitPolicy);
         listen(runtime, node::start);
         CompletableFuture<Void> warmedUp = startWarmUp(dataDirectory, node::setStartProblems);
         warmedUp.thenRun(() -> node.setCompiling(false));

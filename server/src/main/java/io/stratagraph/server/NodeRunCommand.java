@@ -114,6 +114,9 @@ public final class NodeRunCommand implements Callable<Integer> {
                     "How long a node may be silent before its replicas are rebuilt elsewhere; the same on every storage node (default: ${DEFAULT-VALUE}).")
     private long rebuildDelaySeconds = StorageNode.DEFAULT_REBUILD_DELAY.toSeconds();
 
+    @Mixin
+    private SplitOptions splitOptions = new SplitOptions();
+
     @Option(
             names = "--erasure-period",
             paramLabel = "SECONDS",
@@ -227,7 +230,8 @@ public final class NodeRunCommand implements Callable<Integer> {
                             requireDataDirectory(),
                             storageLoopCount,
                             Duration.ofSeconds(rebuildDelaySeconds),
-                            RaftOptions.DEFAULT.withMaxEntryAge(options.erasurePeriod()));
+                            RaftOptions.DEFAULT.withMaxEntryAge(options.erasurePeriod()),
+                            splitOptions.toPolicy());
                 case INDEX -> process.startIndex(requireDataDirectory());
             }
         } catch (RuntimeException e) {

@@ -160,7 +160,7 @@ final class CommandBatcher {
             case Command.Prepare(PreparedTransaction transaction)
             when transaction.getRecord().hasSingleParticipant() -> applyCosts.applyAsLong(transaction.getId());
             case Command.Resolve resolve -> applyCosts.applyAsLong(resolve.transactionId());
-            case Command.Split(SplitStep step) when step.findRecords() != null -> MAX_ENTRY_BYTES;
+            case Command.Split(SplitStep step) when !step.getRecords().commits().isEmpty() -> MAX_ENTRY_BYTES;
             default -> 0;
         };
     }

@@ -275,8 +275,8 @@ public final class EntryPreloader {
                 if (transaction != null) {
                     entry.addCommit(transaction);
                 }
-            } else if (command instanceof Command.Split(SplitStep step)
-                    && step.findRecords() instanceof ImportBatch.Records records) {
+            } else if (command instanceof Command.Split(SplitStep step)) {
+                ImportBatch.Records records = step.getRecords();
                 entry.encodedBytes += records.byteCount();
                 records.commits().forEach(commit -> entry.addMutations(commit.mutations()));
             } else if (command instanceof Command.RaiseWatermark watermark) {

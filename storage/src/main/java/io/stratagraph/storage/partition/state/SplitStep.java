@@ -2,7 +2,6 @@ package io.stratagraph.storage.partition.state;
 
 import io.stratagraph.protocol.split.ImportBatch;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A change of a {@link SplitState}. One that does not fit the phase has no effect. */
 public sealed interface SplitStep
@@ -30,10 +29,10 @@ public sealed interface SplitStep
     /** The only step of a target. */
     record Import(ImportBatch batch) implements SplitStep {}
 
-    /** Returns the records that the step applies to the graph, or null. */
-    default ImportBatch.@Nullable Records findRecords() {
+    /** Returns the records that the step applies to the graph, which may be none. */
+    default ImportBatch.Records getRecords() {
         return this instanceof Import(ImportBatch batch) && batch.step() instanceof ImportBatch.Records records
                 ? records
-                : null;
+                : new ImportBatch.Records(List.of(), 0);
     }
 }
