@@ -25,7 +25,7 @@ final class StorageMonitor {
     }
 
     void checkStorage() {
-        view.getSnapshotTimestamp().thenRun(() -> lastTimestampNanos = loop.getNanos());
+        view.getReadTimestamp().thenRun(() -> lastTimestampNanos = loop.getNanos());
     }
 
     Optional<String> findProblem() {

@@ -77,4 +77,9 @@ public enum FeatureVersion {
     public boolean hasSplits() {
         return includes(ONLINE_GROWTH);
     }
+
+    /** Returns whether reads may take a stable timestamp, because every write waits for that to include it. */
+    public boolean hasStableTimestamps() {
+        return includes(ONLINE_GROWTH);
+    }
 }

@@ -23,6 +23,15 @@ public final class Timestamps {
         return (nanos / 1000) << COMMIT_BITS;
     }
 
+    public static long toNanos(long distance) {
+        return (distance >> COMMIT_BITS) * 1000;
+    }
+
+    /** Returns the issued timestamp in whose gap {@code timestamp} lies. */
+    public static long roundDown(long timestamp) {
+        return timestamp & -ISSUE_STEP;
+    }
+
     public static long toMillis(long distance) {
         return (distance >> COMMIT_BITS) / 1000;
     }

@@ -13,7 +13,6 @@ import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.work.RequestContext;
-import io.stratagraph.transaction.GraphTransaction.Mode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -389,7 +388,7 @@ final class ContendedWrites {
                     .orElseThrow();
             WriteOptions options = entries.getFirst().request.getOptions();
             RequestContext context = manager.createContext(startNanos + remainingNanos);
-            manager.begin(Mode.WRITE, options, context).whenComplete((transaction, error) -> {
+            manager.beginUnpublished(options, context).whenComplete((transaction, error) -> {
                 if (error == null) {
                     transaction.getContext().setUserName(entries.getFirst().getUserName());
                     // After a failure, each request reads for itself and gets its own error.

@@ -141,7 +141,7 @@ public final class TransactionManager {
         return new RequestContext(memoryPool, workClass, deadlineNanos);
     }
 
-    /** Runs {@code body} on a new read-only snapshot. */
+    /** Runs {@code body} on a read-only snapshot with every write that a client has learned of. */
     public <T> CompletableFuture<T> runRead(
             RequestContext context, Function<GraphTransaction, CompletableFuture<T>> body) {
         return new Execution<>(Mode.READ_ONLY, WriteOptions.DEFAULT, false, context, body).start();
@@ -204,12 +204,18 @@ public final class TransactionManager {
 
     /** Like the other overload, with {@code options}. */
     public CompletableFuture<GraphTransaction> begin(Mode mode, WriteOptions options, RequestContext context) {
-        return view.getSnapshotTimestamp()
-                .thenApply(timestamp -> new GraphTransaction(
-                        indexClient,
-                        new Snapshot(view, batcher, timestamp, context, new ReadCounters()),
-                        mode,
-                        options));
+        return beginAt(view.getSnapshotTimestamp(), mode, options, context);
+    }
+
+    /** Starts a write transaction of which a client may learn nothing until its commit, or {@link ClusterView#waitUntilStable}. */
+    CompletableFuture<GraphTransaction> beginUnpublished(WriteOptions options, RequestContext context) {
+        return beginAt(view.getWriteTimestamp(), Mode.WRITE, options, context);
+    }
+
+    private CompletableFuture<GraphTransaction> beginAt(
+            CompletableFuture<Long> snapshotTimestamp, Mode mode, WriteOptions options, RequestContext context) {
+        return snapshotTimestamp.thenApply(timestamp -> new GraphTransaction(
+                indexClient, new Snapshot(view, batcher, timestamp, context, new ReadCounters()), mode, options));
     }
 
     /** Like the other overload, in a context that is never closed and therefore must not reserve memory. */
@@ -242,10 +248,24 @@ public final class TransactionManager {
                 .thenCompose(mutations -> sendCommit(transaction, mutations));
     }
 
-    private static CompletableFuture<Void> finishWithoutMutations(GraphTransaction transaction) {
+    private CompletableFuture<Void> finishWithoutMutations(GraphTransaction transaction) {
+        long deadlineNanos = transaction.getContext().getDeadlineNanos();
         return transaction.getAssumedVertices().isEmpty()
-                ? CompletableFuture.completedFuture(null)
-                : transaction.getWriteState().assumptions().verifyByReading();
+                ? publishSnapshot(transaction.getTimestamp(), deadlineNanos)
+                : transaction
+                        .getWriteState()
+                        .assumptions()
+                        .verifyByReading()
+                        .thenCompose(_ -> publishSnapshot(transaction.getTimestamp(), deadlineNanos));
+    }
+
+    /** Completes when a client may learn of the snapshot at {@code timestamp}. */
+    private CompletableFuture<Void> publishSnapshot(long timestamp, long deadlineNanos) {
+        return view.waitUntilStable(timestamp, deadlineNanos).thenAccept(isStable -> {
+            if (!isStable) {
+                throw StratagraphException.retryable("The metadata partition did not respond within the timeout");
+            }
+        });
     }
 
     private CompletableFuture<List<Mutation>> planCommit(GraphTransaction transaction) {
@@ -368,6 +388,9 @@ public final class TransactionManager {
         private final RequestContext context;
         private final Function<GraphTransaction, CompletableFuture<T>> body;
         private boolean isFirstAttempt = true;
+        /** That of the latest attempt, or 0. */
+        private long snapshotTimestamp;
+
         private int retryCount;
         private int refusedReadCount;
         private int expiredSearchCount;
@@ -390,7 +413,7 @@ public final class TransactionManager {
         }
 
         CompletableFuture<T> start() {
-            begin(mode, options, context).whenComplete((transaction, error) -> {
+            beginAttempt().whenComplete((transaction, error) -> {
                 if (error == null) {
                     runAttempt(transaction);
                 } else {
@@ -400,7 +423,18 @@ public final class TransactionManager {
             return result;
         }
 
+        /** A replica that has refused a stable timestamp for its age serves a fresh one. */
+        private CompletableFuture<GraphTransaction> beginAttempt() {
+            if (mode == Mode.WRITE) {
+                return beginUnpublished(options, context);
+            }
+            return retryCount == 0
+                    ? beginAt(view.getReadTimestamp(), mode, options, context)
+                    : begin(mode, options, context);
+        }
+
         private void runAttempt(GraphTransaction transaction) {
+            snapshotTimestamp = transaction.getTimestamp();
             long startNanos = loop.getNanos();
             if (isFirstAttempt && mayAssumeVertices()) {
                 transaction.getWriteState().assumptions().allowAssumptions();
@@ -492,6 +526,7 @@ public final class TransactionManager {
                 return CompletableFuture.completedFuture(() -> {});
             }
             transaction.getWriteState().reads().setIsolation(Isolation.SERIALIZABLE);
+            snapshotTimestamp = transaction.getTimestamp();
             RequestContext batchContext = transaction.getContext();
             transaction.setContext(context);
             return body.apply(transaction).thenApply(value -> {
@@ -524,8 +559,16 @@ public final class TransactionManager {
             } else if (hadUnknownOutcome && !isUnknown) {
                 result.completeExceptionally(StratagraphException.unknownOutcome(
                         "An attempt may have committed, and a later one failed: " + error.getMessage()));
-            } else {
+            } else if (isUnknown
+                    || (error instanceof StratagraphException failure && failure.getCode() == ErrorCode.RETRYABLE)) {
                 result.completeExceptionally(error);
+            } else {
+                // Such an error describes the snapshot, as a taken unique value does.
+                publishSnapshot(snapshotTimestamp, context.getDeadlineNanos())
+                        .whenComplete((_, timeout) -> result.completeExceptionally(
+                                timeout == null || context.getCancellation() != null
+                                        ? error
+                                        : Futures.unwrap(timeout)));
             }
         }
 

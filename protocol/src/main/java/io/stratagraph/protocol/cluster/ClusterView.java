@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -256,11 +257,46 @@ public final class ClusterView implements AutoCloseable {
      * as retryable during a repair, so no client has a snapshot of an epoch that is not serving yet.
      */
     public CompletableFuture<Long> getSnapshotTimestamp() {
-        return getSnapshotTimestamp(MAX_RECOVERY_POLL_COUNT);
+        return waitUntilServing(client -> client.getStableTimestamp(true), MAX_RECOVERY_POLL_COUNT);
     }
 
-    private CompletableFuture<Long> getSnapshotTimestamp(int remainingPollCount) {
-        CompletableFuture<Long> timestamp = getTimestamp();
+    /**
+     * Like {@link #getSnapshotTimestamp}, but the snapshot may lack the commits that no client has learned of. Prefer it: the other
+     * ends the lag of the {@linkplain StableTimestamps stable timestamp} for the whole cluster.
+     */
+    public CompletableFuture<Long> getReadTimestamp() {
+        return waitUntilServing(client -> client.getStableTimestamp(false), MAX_RECOVERY_POLL_COUNT);
+    }
+
+    /** Like {@link #getUnpublishedSnapshotTimestamp}, for a transaction that is about to commit. */
+    public CompletableFuture<Long> getWriteTimestamp() {
+        return waitUntilServing(TimestampClient::getWriteTimestamp, MAX_RECOVERY_POLL_COUNT);
+    }
+
+    /** Like {@link #getSnapshotTimestamp}, but a client may learn of the snapshot only after {@link #waitUntilStable}. */
+    public CompletableFuture<Long> getUnpublishedSnapshotTimestamp() {
+        return waitUntilServing(client -> client.getTimestampAbove(0), MAX_RECOVERY_POLL_COUNT);
+    }
+
+    /** Completes with true once every snapshot that is requested from then on includes {@code timestamp}, or with false at {@code deadlineNanos}. */
+    public CompletableFuture<Boolean> waitUntilStable(long timestamp, long deadlineNanos) {
+        return timestamps.getStableTimestamps().waitUntilStable(timestamp, deadlineNanos);
+    }
+
+    /** Like {@link #waitUntilStable}, for a commit of this view that has just been decided. */
+    public CompletableFuture<Boolean> publishCommit(long commitTimestamp, long deadlineNanos) {
+        timestamps.getStableTimestamps().recordCommit(commitTimestamp);
+        return waitUntilStable(commitTimestamp, deadlineNanos);
+    }
+
+    /** Returns the highest stable timestamp that this view has obtained, or 0. No later snapshot is below it. */
+    public long getStableTimestamp() {
+        return timestamps.getStableTimestamps().getStableTimestamp();
+    }
+
+    private CompletableFuture<Long> waitUntilServing(
+            Function<TimestampClient, CompletableFuture<Long>> request, int remainingPollCount) {
+        CompletableFuture<Long> timestamp = request.apply(timestamps);
         return timestamp.thenCompose(_ -> {
             Recovery recovery = map.recovery();
             if (recovery.isServing() || !map.isPlaced()) {
@@ -271,7 +307,7 @@ public final class ClusterView implements AutoCloseable {
             }
             return runtime.getLoop()
                     .delay(RECOVERY_POLL_NANOS)
-                    .thenCompose(_ -> getSnapshotTimestamp(remainingPollCount - 1));
+                    .thenCompose(_ -> waitUntilServing(request, remainingPollCount - 1));
         });
     }
 

@@ -10,9 +10,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls that replicas of the metadata partition serve. */
 public final class MetadataProtocol {
-    /** Served by every storage node; see {@link TimestampClient}. */
+    /** Served by every storage node; see {@link TimestampClient}. The granted timestamp also becomes the stable one. */
     public static final RpcMethod<TimestampRequest, TimestampResponse> GET_TIMESTAMP = RpcMethod.of(
                     20, "getTimestamp", TimestampRequest.class, TimestampResponse.class)
+            .withWorkClass(WorkClass.CONSENSUS);
+
+    /** Like {@link #GET_TIMESTAMP}, and lets the stable timestamp trail the granted one. From feature version 4. */
+    public static final RpcMethod<StableRequest, StableResponse> GET_STABLE_TIMESTAMP = RpcMethod.of(
+                    126, "getStableTimestamp", StableRequest.class, StableResponse.class)
             .withWorkClass(WorkClass.CONSENSUS);
 
     /** Registers the node if necessary, and returns the version of the leader's map. */
@@ -69,6 +74,23 @@ public final class MetadataProtocol {
 
     /** Asks for a timestamp above {@code floor}, and for the map unless the caller has it. */
     public record TimestampRequest(long floor, long mapVersion, long mapEpoch) {}
+
+    /** Also asks for a stable timestamp of at least {@code stableFloor}, and at most {@code maxLag} below the granted one. */
+    public record StableRequest(TimestampRequest request, long stableFloor, long maxLag) {
+        /** Returns the meaning of a call of {@link #GET_TIMESTAMP}. */
+        public static StableRequest withoutLag(TimestampRequest request) {
+            return new StableRequest(request, 0, 0);
+        }
+    }
+
+    /** {@code stableTimestamp} is 0 without a grant, and otherwise valid together with it; see {@link StableTimestamps}. */
+    public record StableResponse(TimestampResponse response, long stableTimestamp) {
+        /** Returns the meaning of a response to {@link #GET_TIMESTAMP}. */
+        static StableResponse withoutLag(TimestampResponse response) {
+            return new StableResponse(
+                    response, response.grant() == null ? 0 : response.grant().timestamp());
+        }
+    }
 
     /**
      * One replica's response.

@@ -2,6 +2,8 @@ package io.stratagraph.protocol.cluster;
 
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.cluster.MetadataProtocol.Grant;
+import io.stratagraph.protocol.cluster.MetadataProtocol.StableRequest;
+import io.stratagraph.protocol.cluster.MetadataProtocol.StableResponse;
 import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampRequest;
 import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampResponse;
 import io.stratagraph.protocol.cluster.MetadataProtocol.Voter;
@@ -60,6 +62,7 @@ final class TimestampClient {
     private final EventLoop loop;
     private final Rpc rpc;
     private final ClusterView view;
+    private final StableTimestamps stable;
 
     /** The callers that no round has been started for. */
     private @Nullable Batch waiting;
@@ -96,15 +99,49 @@ final class TimestampClient {
         this.loop = runtime.getLoop();
         this.rpc = runtime.getRpc();
         this.view = view;
+        this.stable = new StableTimestamps(loop, this::publishTimestamp);
     }
 
     CompletableFuture<Long> getTimestampAbove(long floor) {
+        Batch batch = joinBatch();
+        batch.floor = Math.max(batch.floor, floor);
+        return addCaller(batch.callers);
+    }
+
+    /** Returns a fresh timestamp, and limits the lag of the stable one to what this view's commits hide. */
+    CompletableFuture<Long> getWriteTimestamp() {
+        Batch batch = joinBatch();
+        batch.hasWrite = true;
+        return addCaller(batch.callers);
+    }
+
+    /** Returns a stable timestamp. With {@code isFresh}, it is above every timestamp and commit timestamp from before this call. */
+    CompletableFuture<Long> getStableTimestamp(boolean isFresh) {
+        Batch batch = joinBatch();
+        batch.forbidsLag |= isFresh;
+        return addCaller(batch.stableCallers);
+    }
+
+    StableTimestamps getStableTimestamps() {
+        return stable;
+    }
+
+    private CompletableFuture<Long> publishTimestamp(long timestamp) {
+        Batch batch = joinBatch();
+        batch.stableFloor = Math.max(batch.stableFloor, timestamp);
+        return getTimestampAbove(timestamp);
+    }
+
+    private Batch joinBatch() {
         if (waiting == null) {
             waiting = new Batch(loop.getNanos() + GIVE_UP_NANOS);
         }
+        return waiting;
+    }
+
+    private CompletableFuture<Long> addCaller(List<CompletableFuture<Long>> callers) {
         CompletableFuture<Long> result = new CompletableFuture<>();
-        waiting.floor = Math.max(waiting.floor, floor);
-        waiting.callers.add(result);
+        callers.add(result);
         scheduleStart();
         return result;
     }
@@ -195,8 +232,12 @@ final class TimestampClient {
 
     private static final class Batch {
         final List<CompletableFuture<Long>> callers = new ArrayList<>();
+        final List<CompletableFuture<Long>> stableCallers = new ArrayList<>();
         final long deadlineNanos;
         long floor;
+        long stableFloor;
+        boolean hasWrite;
+        boolean forbidsLag;
         int failedRoundCount;
         boolean isFinished;
 
@@ -209,7 +250,7 @@ final class TimestampClient {
         }
     }
 
-    private record Reply(String nodeName, TimestampResponse response) {}
+    private record Reply(String nodeName, TimestampResponse response, long stableTimestamp) {}
 
     private final class Round {
         private final Batch batch;
@@ -254,13 +295,19 @@ final class TimestampClient {
                     continue;
                 }
                 unreachedNames.add(name);
-                awaitResponse(name, address, rpc.call(address, MetadataProtocol.GET_TIMESTAMP, request, GIVE_UP_NANOS));
+                awaitResponse(name, address, callReplica(address, request));
                 if (relayAddress != null && silentNames.contains(name)) {
                     awaitResponse(
                             name,
                             null,
                             Forwarding.call(
-                                    rpc, relayAddress, name, MetadataProtocol.GET_TIMESTAMP, request, GIVE_UP_NANOS));
+                                            rpc,
+                                            relayAddress,
+                                            name,
+                                            MetadataProtocol.GET_TIMESTAMP,
+                                            request,
+                                            GIVE_UP_NANOS)
+                                    .thenApply(StableResponse::withoutLag));
                 }
             }
             if (outstandingNames.isEmpty()) {
@@ -270,16 +317,32 @@ final class TimestampClient {
             }
         }
 
+        /** A repeated round takes the method that every release serves. */
+        private CompletableFuture<StableResponse> callReplica(NodeAddress address, TimestampRequest request) {
+            if (batch.forbidsLag
+                    || batch.failedRoundCount > 0
+                    || !view.getMap().featureVersion().hasStableTimestamps()) {
+                return rpc.call(address, MetadataProtocol.GET_TIMESTAMP, request, GIVE_UP_NANOS)
+                        .thenApply(StableResponse::withoutLag);
+            }
+            long maxLag = batch.hasWrite ? stable.getWriteLag() : stable.getReadLag();
+            return rpc.call(
+                    address,
+                    MetadataProtocol.GET_STABLE_TIMESTAMP,
+                    new StableRequest(request, batch.stableFloor, maxLag),
+                    GIVE_UP_NANOS);
+        }
+
         private boolean isLateFollower(String nodeName) {
             return lateCallCounts.getOrDefault(nodeName, 0) >= MAX_LATE_CALL_COUNT && !nodeName.equals(leaderName);
         }
 
         /** {@code directAddress} is null for a forwarded call. */
         private void awaitResponse(
-                String nodeName, @Nullable NodeAddress directAddress, CompletableFuture<TimestampResponse> call) {
+                String nodeName, @Nullable NodeAddress directAddress, CompletableFuture<StableResponse> call) {
             boolean isForwarded = directAddress == null;
             outstandingNames.add(nodeName);
-            CompletableFuture<TimestampResponse> attempt = new CompletableFuture<>();
+            CompletableFuture<StableResponse> attempt = new CompletableFuture<>();
             attempt.whenComplete((response, error) -> {
                 if (directAddress != null
                         && error != null
@@ -316,7 +379,7 @@ final class TimestampClient {
                     .toList();
         }
 
-        private void onResponse(String nodeName, boolean isForwarded, @Nullable TimestampResponse response) {
+        private void onResponse(String nodeName, boolean isForwarded, @Nullable StableResponse response) {
             outstandingNames.remove(nodeName);
             if (outstandingNames.isEmpty() && timer != null) {
                 timer.cancel();
@@ -342,10 +405,11 @@ final class TimestampClient {
             }
         }
 
-        private void addReply(String nodeName, boolean isForwarded, @Nullable TimestampResponse response) {
-            if (response != null && !hasReplyFrom(nodeName)) {
+        private void addReply(String nodeName, boolean isForwarded, @Nullable StableResponse stableResponse) {
+            if (stableResponse != null && !hasReplyFrom(nodeName)) {
+                TimestampResponse response = stableResponse.response();
                 hasForwardedReply |= isForwarded;
-                replies.add(new Reply(nodeName, response));
+                replies.add(new Reply(nodeName, response, stableResponse.stableTimestamp()));
                 view.addReplicaHints(response.replicaHints());
                 for (Reply reply : replies) {
                     Grant grant = reply.response.grant();
@@ -354,7 +418,7 @@ final class TimestampClient {
                             && isConfirmed(grant, reply.response.term())
                             && !view.isDecommissioned(reply.nodeName)
                             && view.admitsFormat(grant.map())) {
-                        acceptGrant(reply.nodeName, grant);
+                        acceptGrant(reply.nodeName, grant, reply.stableTimestamp);
                         return;
                     }
                 }
@@ -377,7 +441,7 @@ final class TimestampClient {
             return confirmationCount > grant.voters().size() / 2;
         }
 
-        private void acceptGrant(String nodeName, Grant grant) {
+        private void acceptGrant(String nodeName, Grant grant, long grantedStableTimestamp) {
             accepted = true;
             outstandingNames.forEach(name -> lateCallCounts.merge(name, 1, Integer::sum));
             hasLastRoundFailed = false;
@@ -400,6 +464,7 @@ final class TimestampClient {
             leaderName = nodeName;
             knownVoters = listVoterNames(grant);
             latestTimestamp = Math.max(latestTimestamp, grant.timestamp());
+            stable.acceptGrant(grant.timestamp(), grantedStableTimestamp);
             if (changesEpoch(grant)) {
                 epochStartTimestamp = grant.timestamp();
             }
@@ -410,6 +475,11 @@ final class TimestampClient {
             // A later round may have installed a newer map. A write under its schema must start above every snapshot of
             // the older schema, or it could commit below a search that relies on an index that the write skips.
             Long timestamp = latestTimestamp;
+            Long stableTimestamp = stable.getStableTimestamp();
+            stable.resumeWaiters();
+            for (CompletableFuture<Long> caller : batch.stableCallers) {
+                caller.complete(stableTimestamp);
+            }
             for (CompletableFuture<Long> caller : batch.callers) {
                 caller.complete(timestamp);
             }
@@ -435,6 +505,7 @@ final class TimestampClient {
                                     view.getMetadataCandidates(),
                                     replies.stream().map(Reply::nodeName).toList(),
                                     view.describeIgnoredVoters()));
+            batch.stableCallers.forEach(caller -> caller.completeExceptionally(error));
             batch.callers.forEach(caller -> caller.completeExceptionally(error));
         }
     }

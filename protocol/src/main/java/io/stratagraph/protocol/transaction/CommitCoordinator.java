@@ -39,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A transaction that dies at the read lock of an older one is prepared again with its first attempt timestamp. It thereby
  * becomes older than every reader, and may wait. To a participant, such a prepare is like one that was delayed.
+ *
+ * <p>A commit is reported once the stable timestamp includes it. On a busy lane, it usually does when the last vote arrives.
  */
 public final class CommitCoordinator {
     /** Short enough that the keys of a silent coordinator are released within a second. */
@@ -67,6 +69,9 @@ public final class CommitCoordinator {
     private static final long MAX_FENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long INTENTS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final CompletableFuture<List<IntentBatch>> NO_INTENTS = CompletableFuture.completedFuture(List.of());
+
+    private static final CommitResult UNPUBLISHED_COMMIT = new CommitResult.Unknown(
+            "The write was applied, but reads may not see it yet: the metadata partition did not respond within the timeout");
 
     private final EventLoop loop;
 
@@ -194,7 +199,7 @@ public final class CommitCoordinator {
         attempt.prepare(shares);
         return attempt.result.thenCompose(result -> {
             if (!(result instanceof CommitResult.Aborted abort) || abort.reason() != AbortReason.READ_LOCKED) {
-                return attempt.result;
+                return publishResult(attempt.result, request.deadlineNanos());
             }
             CommitResult conflict =
                     new CommitResult.Aborted(AbortReason.CONFLICT, abort.message(), abort.failedCondition());
@@ -203,6 +208,19 @@ public final class CommitCoordinator {
                             ? startAttempt(request, shares, witness, attemptTimestamp, firstAttemptNanos)
                             : CompletableFuture.completedFuture(conflict));
         });
+    }
+
+    /** Delays the completed {@code future} until every later snapshot includes its commit. */
+    private CompletableFuture<CommitResult> publishResult(CompletableFuture<CommitResult> future, long deadlineNanos) {
+        CommitResult result = future.resultNow();
+        if (result instanceof CommitResult.Committed committed) {
+            CompletableFuture<Boolean> isStable = view.publishCommit(committed.commitTimestamp(), deadlineNanos);
+            return isStable.getNow(false)
+                    ? future
+                    : isStable.thenApply(isPublished -> isPublished ? result : UNPUBLISHED_COMMIT);
+        }
+
+        return future;
     }
 
     /** Returns whether {@code aborted} may be repeated now. Every participant must have the decision first, or the two attempts would conflict. */

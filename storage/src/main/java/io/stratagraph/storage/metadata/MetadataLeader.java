@@ -12,6 +12,7 @@ import io.stratagraph.protocol.cluster.Decommission;
 import io.stratagraph.protocol.cluster.MetadataProtocol.DecommissionProgress;
 import io.stratagraph.protocol.cluster.MetadataProtocol.Grant;
 import io.stratagraph.protocol.cluster.MetadataProtocol.Heartbeat;
+import io.stratagraph.protocol.cluster.MetadataProtocol.StableRequest;
 import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampRequest;
 import io.stratagraph.protocol.cluster.MetadataProtocol.Voter;
 import io.stratagraph.protocol.cluster.NodeConfig;
@@ -104,33 +105,40 @@ final class MetadataLeader {
         livenessChecks.values().forEach(check -> check.completeExceptionally(createNotLeaderError(config)));
     }
 
-    CompletableFuture<Grant> grantTimestamp(TimestampRequest request) {
+    CompletableFuture<StableGrant> grantTimestamp(StableRequest stableRequest) {
+        TimestampRequest request = stableRequest.request();
         if (closed || isRecreated()) {
             return CompletableFuture.failedFuture(createNotLeaderError(config));
         }
         MetadataState state = stateSupplier.get();
         if (needsInitialization(state.map())) {
-            return updateMap(UnaryOperator.identity()).thenCompose(ignored -> grantTimestamp(request));
+            return updateMap(UnaryOperator.identity()).thenCompose(ignored -> grantTimestamp(stableRequest));
         }
         CompletableFuture<Void> adoption = recovery.findPendingAdoption();
         if (adoption != null) {
-            return adoption.thenCompose(ignored -> grantTimestamp(request));
+            return adoption.thenCompose(ignored -> grantTimestamp(stableRequest));
         }
         if (hasLostMap(request, state.map())) {
             return replicateCommand(new MetadataCommand.RaiseMapVersion(request.mapVersion() + 1))
-                    .thenCompose(ignored -> grantTimestamp(request));
+                    .thenCompose(ignored -> grantTimestamp(stableRequest));
         }
         long timestamp = oracle.issueTimestamp(request.floor(), state.reservedTimestamp(), loop.getNanos());
         if (oracle.needsReservation(state.reservedTimestamp()) && reservation.isDone()) {
             reservation = replicateCommand(new MetadataCommand.ReserveTimestamps(oracle.getNextReservation()));
         }
         if (timestamp == TimestampOracle.EXHAUSTED) {
-            return reservation.thenCompose(ignored -> grantTimestamp(request));
+            return reservation.thenCompose(ignored -> grantTimestamp(stableRequest));
         }
         ClusterMap map = state.map();
+        boolean sendsMap = map.version() > request.mapVersion();
+        // No snapshot may precede the schema and the epoch with which it is read.
+        long stableTimestamp =
+                oracle.issueStableTimestamp(stableRequest.stableFloor(), sendsMap ? 0 : stableRequest.maxLag());
         return CompletableFuture.completedFuture(
-                new Grant(timestamp, listVoters(), map.version() > request.mapVersion() ? map : null));
+                new StableGrant(new Grant(timestamp, listVoters(), sendsMap ? map : null), stableTimestamp));
     }
+
+    record StableGrant(Grant grant, long stableTimestamp) {}
 
     private List<Voter> listVoters() {
         List<String> names = group.getConfiguration().voters();

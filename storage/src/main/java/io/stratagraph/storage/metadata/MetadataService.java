@@ -5,6 +5,8 @@ import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
+import io.stratagraph.protocol.cluster.MetadataProtocol.StableRequest;
+import io.stratagraph.protocol.cluster.MetadataProtocol.StableResponse;
 import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampRequest;
 import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampResponse;
 import io.stratagraph.protocol.cluster.NodeConfig;
@@ -178,7 +180,11 @@ public final class MetadataService implements AutoCloseable {
                         .getRecovery()
                         .reviewLoss(accepted.ids())
                         .thenApply(RecoveryMethods.PartitionIds::new));
-        rpc.register(MetadataProtocol.GET_TIMESTAMP, (peer, request) -> handleTimestampRequest(request));
+        rpc.register(
+                MetadataProtocol.GET_TIMESTAMP,
+                (_, request) -> handleTimestampRequest(StableRequest.withoutLag(request))
+                        .thenApply(StableResponse::response));
+        rpc.register(MetadataProtocol.GET_STABLE_TIMESTAMP, (_, request) -> handleTimestampRequest(request));
         rpc.register(MetadataProtocol.HEARTBEAT, (peer, heartbeat) -> handleHeartbeat(heartbeat));
         rpc.register(
                 MetadataProtocol.SET_SCHEMA, (peer, schema) -> requireLeader().setSchema(schema));
@@ -191,7 +197,8 @@ public final class MetadataService implements AutoCloseable {
                 (peer, nodeName) -> requireLeader().decommissionNode(nodeName));
     }
 
-    private CompletableFuture<TimestampResponse> handleTimestampRequest(TimestampRequest request) {
+    private CompletableFuture<StableResponse> handleTimestampRequest(StableRequest stableRequest) {
+        TimestampRequest request = stableRequest.request();
         if (replica == null && !view.isReady()) {
             // The caller takes this node for a voter. After an old or empty disk, only a map could confirm that,
             // but the election that must precede a map may need this node's vote. The first map removes an unlisted
@@ -206,17 +213,25 @@ public final class MetadataService implements AutoCloseable {
                 : directory;
         List<NodeInfo> hints = request.mapVersion() < known.mapVersion() ? known.replicas() : List.of();
         if (replica == null) {
-            return CompletableFuture.completedFuture(new TimestampResponse(0, 0, 0, null, hints));
+            return CompletableFuture.completedFuture(
+                    new StableResponse(new TimestampResponse(0, 0, 0, null, hints), 0));
         }
         RaftGroup group = replica.getGroup();
         long term = group.getTerm();
         MetadataLeader leader = replica.getLeader();
         return leader == null
-                ? CompletableFuture.completedFuture(
-                        new TimestampResponse(term, group.getIncarnation(), group.getActivationIndex(), null, hints))
-                : leader.grantTimestamp(request)
-                        .thenApply(grant -> new TimestampResponse(
-                                term, group.getIncarnation(), group.getActivationIndex(), grant, hints));
+                ? CompletableFuture.completedFuture(new StableResponse(
+                        new TimestampResponse(term, group.getIncarnation(), group.getActivationIndex(), null, hints),
+                        0))
+                : leader.grantTimestamp(stableRequest)
+                        .thenApply(granted -> new StableResponse(
+                                new TimestampResponse(
+                                        term,
+                                        group.getIncarnation(),
+                                        group.getActivationIndex(),
+                                        granted.grant(),
+                                        hints),
+                                granted.stableTimestamp()));
     }
 
     /** The heartbeat that completes the first placement gives the cluster its id. */

@@ -18,6 +18,9 @@ final class TimestampOracle {
     /** The last issued timestamp, or where issuing starts; a multiple of {@link Timestamps#ISSUE_STEP}. */
     private long position;
 
+    /** The last stable timestamp of this term, or 0. A multiple of {@link Timestamps#ISSUE_STEP}; {@code stablePosition <= position}. */
+    private long stablePosition;
+
     private final long startPosition;
     private long lastClockNanos;
 
@@ -34,9 +37,21 @@ final class TimestampOracle {
     long issueTimestamp(long floor, long reservedTimestamp, long nowNanos) {
         elapsedNanos += Math.max(0, nowNanos - lastClockNanos);
         lastClockNanos = nowNanos;
-        long minPosition = Math.max(position, floor & -Timestamps.ISSUE_STEP) + Timestamps.ISSUE_STEP;
+        long minPosition = Math.max(position, Timestamps.roundDown(floor)) + Timestamps.ISSUE_STEP;
         position = Math.max(minPosition, startPosition + Timestamps.fromNanos(elapsedNanos));
         return position <= reservedTimestamp ? position : EXHAUSTED;
+    }
+
+    /**
+     * Returns the stable timestamp that goes with the one just issued. It exceeds every earlier stable timestamp, also of earlier terms, is at
+     * least {@code floor} rounded down unless that exceeds the issued one, and trails the issued one by at most {@code maxLag}.
+     */
+    long issueStableTimestamp(long floor, long maxLag) {
+        long lowestPosition = Timestamps.roundDown(Math.max(floor, position - maxLag));
+        stablePosition = stablePosition == 0
+                ? position
+                : Math.clamp(lowestPosition, stablePosition + Timestamps.ISSUE_STEP, position);
+        return stablePosition;
     }
 
     boolean needsReservation(long reservedTimestamp) {

@@ -48,4 +48,22 @@ class TimestampOracleTest {
             previous = timestamp;
         }
     }
+
+    @Property(seed = "1", tries = 20)
+    void stableTimestampIncreasesAndStaysWithinFloorAndLag(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        long reservation = Timestamps.fromMillis(5);
+        TimestampOracle oracle = new TimestampOracle(reservation, 0);
+        long previous = reservation;
+        for (long nowNanos = 0; nowNanos < 200_000_000; nowNanos += random.nextLong(2_000_000)) {
+            long maxLag = random.nextLong(Timestamps.fromMillis(20));
+            long floor = random.nextBoolean() ? 0 : previous + random.nextLong(Timestamps.fromMillis(3));
+            long timestamp = oracle.issueTimestamp(floor, Long.MAX_VALUE, nowNanos);
+            long stable = oracle.issueStableTimestamp(floor, maxLag);
+
+            assertThat(stable).isBetween(previous + Timestamps.ISSUE_STEP, timestamp);
+            assertThat(stable + Timestamps.ISSUE_STEP).isGreaterThan(Math.max(floor, timestamp - maxLag));
+            previous = stable;
+        }
+    }
 }

@@ -31,6 +31,7 @@ import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.storage.graph.Allocations;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -387,12 +388,17 @@ class SearchIsolationTest {
         List<Long> taskCounts = new ArrayList<>();
 
         for (List<SearchCondition> tested : List.of(searches.subList(0, 1), searches)) {
-            assertThat(runScenario(scenario, tested, writes, prepare -> {
-                        long startCount = cluster.simulation.getTaskCount();
-                        prepare.run();
-                        taskCounts.add(cluster.simulation.getTaskCount() - startCount);
-                    }))
-                    .isInstanceOf(Prepared.class);
+            List<Long> counts = new ArrayList<>();
+            // Timers of the cluster add tasks to some runs.
+            for (int run = 0; run < 3; run++) {
+                assertThat(runScenario(scenario, tested, writes, prepare -> {
+                            long startCount = cluster.simulation.getTaskCount();
+                            prepare.run();
+                            counts.add(cluster.simulation.getTaskCount() - startCount);
+                        }))
+                        .isInstanceOf(Prepared.class);
+            }
+            taskCounts.add(Collections.min(counts));
         }
 
         long maxPairsPerTask = 5_000;

@@ -325,6 +325,11 @@ public final class Front {
         return startOperation(() -> runtime.getRpc().call(target.getAddress(), method, request, TIMEOUT.toNanos()));
     }
 
+    /** Makes later reads include the commits in progress, and so wait for them. */
+    public void publishSnapshot() {
+        run(view::getSnapshotTimestamp);
+    }
+
     public EventLoop getLoop() {
         return runtime.getLoop();
     }

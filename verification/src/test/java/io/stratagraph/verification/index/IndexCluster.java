@@ -4,6 +4,7 @@ import io.stratagraph.index.IndexNode;
 import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.VersionRange;
 import io.stratagraph.protocol.cluster.ClusterShape;
+import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.protocol.cluster.NodeRole;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
@@ -151,14 +153,21 @@ public final class IndexCluster {
     }
 
     HeldMessages hold(RpcMethod<?, ?> method, Predicate<SimulatedMessage> filter) {
+        return hold(message -> message.getMethod().id() == method.id() && filter.test(message));
+    }
+
+    /** Like {@link #hold}, for both methods that grant timestamps. */
+    HeldMessages holdTimestamps(Predicate<SimulatedMessage> filter) {
+        Set<Integer> methodIds =
+                Set.of(MetadataProtocol.GET_TIMESTAMP.id(), MetadataProtocol.GET_STABLE_TIMESTAMP.id());
+        return hold(message -> methodIds.contains(message.getMethod().id()) && filter.test(message));
+    }
+
+    private HeldMessages hold(Predicate<SimulatedMessage> filter) {
         List<SimulatedMessage> messages = new ArrayList<>();
         return new HeldMessages(
                 messages,
-                simulation
-                        .getNetwork()
-                        .addInterceptor(message -> message.getMethod().id() == method.id()
-                                && filter.test(message)
-                                && messages.add(message)));
+                simulation.getNetwork().addInterceptor(message -> filter.test(message) && messages.add(message)));
     }
 
     void runForSeconds(long seconds) {

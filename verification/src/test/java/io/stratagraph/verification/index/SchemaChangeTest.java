@@ -266,7 +266,7 @@ class SchemaChangeTest {
         cluster.runForSeconds(2);
         Front operator = cluster.addFront(false);
         Front searcher = cluster.addFront(false);
-        cluster.hold(MetadataProtocol.GET_TIMESTAMP, message -> cluster.indexNodes.contains(message.getTarget()));
+        cluster.holdTimestamps(message -> cluster.indexNodes.contains(message.getTarget()));
         cluster.hold(TransactionMethods.RESOLVE, message -> true);
         front.setAll(20, "pending");
         IndexCluster.HeldMessages searches = cluster.hold(IndexMethods.SEARCH, SimulatedMessage::isRequest);
@@ -306,8 +306,8 @@ class SchemaChangeTest {
     void writeThatKnowsOfDropStartsAboveEverySnapshotThatDoesNot() {
         front.applySchema(UNIQUE_INDEX);
         Front writer = cluster.addFront(false);
-        IndexCluster.HeldMessages grants = cluster.hold(
-                MetadataProtocol.GET_TIMESTAMP, message -> message.getTarget().equals(writer.node));
+        IndexCluster.HeldMessages grants =
+                cluster.holdTimestamps(message -> message.getTarget().equals(writer.node));
         CompletableFuture<GraphTransaction> started = writer.startTransaction(CompletableFuture::completedFuture);
         cluster.simulation.runUntil(() -> grants.messages().size() == cluster.storageNodes.size());
         grants.interception().cancel();

@@ -18,7 +18,6 @@ import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.admin.ApplyOptions;
 import io.stratagraph.protocol.cluster.ClusterShape;
-import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.feed.FeedCursor;
 import io.stratagraph.protocol.feed.FeedMerger;
 import io.stratagraph.protocol.index.IndexMethods;
@@ -380,8 +379,7 @@ class SearchRefreshTest {
                 .findFirst()
                 .orElseThrow();
         GraphTransaction transaction = searchAndAdd(createQuery(500));
-        cluster.hold(
-                MetadataProtocol.GET_TIMESTAMP,
+        cluster.holdTimestamps(
                 message -> message.isRequest() && message.getSource().equals(staleLeader));
 
         other.run(
@@ -403,6 +401,7 @@ class SearchRefreshTest {
 
         front.node.kill();
 
+        other.publishSnapshot();
         assertThat(other.find(2000L)).hasSize(reachesWitness ? 1 : 0);
         other.assertAllReplicasExact();
     }
@@ -414,6 +413,7 @@ class SearchRefreshTest {
         HeldMessages confirms = cluster.hold(TransactionMethods.CONFIRM, SimulatedMessage::isRequest);
         CompletableFuture<Void> commit = startCommit(transaction, confirms);
 
+        other.publishSnapshot();
         assertThat(other.find(2000L)).isEmpty();
         confirms.release();
 
@@ -501,6 +501,7 @@ class SearchRefreshTest {
                 .toList();
         cluster.simulation.runFor(Duration.ofMillis(20));
         // The search gives every partition the same highest timestamp, and so the same vote.
+        other.publishSnapshot();
         other.find(0L);
         prepares.release();
         return commits.stream()

@@ -132,8 +132,11 @@ class TimestampTraceTest {
     private Map<String, MetadataProtocol.TimestampResponse> recordResponsesTo(String frontName) {
         Map<String, MetadataProtocol.TimestampResponse> responses = new HashMap<>();
         simulation.getNetwork().addInterceptor(message -> {
-            if (message.getTarget().getName().equals(frontName)
-                    && message.decodeBody().orElse(null) instanceof MetadataProtocol.TimestampResponse response) {
+            Object body = message.getTarget().getName().equals(frontName)
+                    ? message.decodeBody().orElse(null)
+                    : null;
+            if ((body instanceof MetadataProtocol.StableResponse stable ? stable.response() : body)
+                    instanceof MetadataProtocol.TimestampResponse response) {
                 responses.put(message.getSource().getName(), response);
             }
             return false;

@@ -6,7 +6,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -69,7 +71,8 @@ public final class HistoryChecker {
     }
 
     private void checkRealTimeOrder() {
-        ArrayDeque<Request> acknowledged = listAcknowledgedRequests().stream()
+        Map<Request, Attempt> observed = collectObservedAttempts();
+        ArrayDeque<Request> acknowledged = observed.keySet().stream()
                 .sorted(Comparator.comparingLong(Request::getEndNanos))
                 .collect(Collectors.toCollection(ArrayDeque::new));
         List<Attempt> attempts = new ArrayList<>(history.getAttemptsSince(baseline.epoch()));
@@ -79,7 +82,7 @@ public final class HistoryChecker {
             while (!acknowledged.isEmpty()
                     && acknowledged.getFirst().getEndNanos()
                             < attempt.getRequest().getStartNanos()) {
-                Attempt earlier = Objects.requireNonNull(acknowledged.remove().getAcknowledgedAttempt());
+                Attempt earlier = Objects.requireNonNull(observed.get(acknowledged.remove()));
                 latest = latest == null || getTimestamp(earlier) > getTimestamp(latest) ? earlier : latest;
             }
             if (latest != null && attempt.getSnapshotTimestamp() < getTimestamp(latest)) {
@@ -87,6 +90,20 @@ public final class HistoryChecker {
                         .formatted(attempt, getTimestamp(latest), latest));
             }
         }
+    }
+
+    /** Returns the attempt whose snapshot each client has learned of, by a result or by a final refusal. */
+    private Map<Request, Attempt> collectObservedAttempts() {
+        Map<Request, Attempt> observed = new LinkedHashMap<>();
+        for (Attempt attempt : history.getAttemptsSince(baseline.epoch())) {
+            ErrorCode code = attempt.getRequest().getErrorCode();
+            if (code == ErrorCode.CONSTRAINT_VIOLATION || code == ErrorCode.INVALID_REQUEST) {
+                observed.put(attempt.getRequest(), attempt);
+            }
+        }
+        listAcknowledgedRequests()
+                .forEach(request -> observed.put(request, Objects.requireNonNull(request.getAcknowledgedAttempt())));
+        return observed;
     }
 
     /** Returns the position of an acknowledged attempt in the serial order, or a lower bound if that is unknown. */

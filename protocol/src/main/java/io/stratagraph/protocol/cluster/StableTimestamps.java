@@ -1,0 +1,154 @@
+package io.stratagraph.protocol.cluster;
+
+import io.stratagraph.model.Timestamps;
+import io.stratagraph.runtime.Cancellable;
+import io.stratagraph.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One view's knowledge of the <b>stable timestamp</b>, which the metadata leader grants with each timestamp and which never decreases.
+ *
+ * <p>Reads take it as their snapshot. It trails the fresh timestamp by about the latency of a commit, so the writes at or below it have
+ * mostly been decided, and partitions have closed it. In return, no client may learn of a state until the stable timestamp includes it.
+ * The lag only affects latency: each view asks for the one that its own commits hide, and the lowest request wins.
+ * See journal/decisions/stable-timestamps.md.
+ */
+final class StableTimestamps {
+    /** What a view without recent commits allows. Partitions and caches keep far more history. */
+    static final long MAX_LAG = Timestamps.fromMillis(100);
+
+    /** A shorter lag saves reads little, and would cost the writes of a nearly idle view a further round. */
+    private static final long MIN_LAG = Timestamps.fromMillis(1);
+
+    private static final long ESTIMATE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int SMOOTHING_COUNT = 8;
+    private static final CompletableFuture<Boolean> STABLE = CompletableFuture.completedFuture(true);
+
+    private final EventLoop loop;
+    private final LongFunction<CompletableFuture<?>> publisher;
+    private List<Waiter> waiters = new ArrayList<>();
+    /** The highest confirmed values; {@code stableTimestamp <= latestTimestamp}. */
+    private long stableTimestamp;
+
+    private long latestTimestamp;
+    /** How far {@link #latestTimestamp} has typically passed a commit when its votes are in; {@code 0 <= estimatedLag <= MAX_LAG}. */
+    private long estimatedLag;
+
+    private long lastCommitNanos;
+
+    /** {@code publisher} runs a round that raises the stable timestamp to its argument. */
+    StableTimestamps(EventLoop loop, LongFunction<CompletableFuture<?>> publisher) {
+        this.loop = loop;
+        this.publisher = publisher;
+    }
+
+    long getStableTimestamp() {
+        return stableTimestamp;
+    }
+
+    /** Returns the lag with which a write that begins now probably need not wait. */
+    long getWriteLag() {
+        return estimatedLag < MIN_LAG || loop.getNanos() - lastCommitNanos > ESTIMATE_LIFETIME_NANOS ? 0 : estimatedLag;
+    }
+
+    /** Returns the lag for a round without a write. It keeps the stable timestamp advancing for the commits in progress. */
+    long getReadLag() {
+        long writeLag = getWriteLag();
+        return writeLag == 0 ? MAX_LAG : writeLag;
+    }
+
+    /** Learns from a commit that has just been decided. */
+    void recordCommit(long commitTimestamp) {
+        long nowNanos = loop.getNanos();
+        if (nowNanos - lastCommitNanos > ESTIMATE_LIFETIME_NANOS) {
+            estimatedLag = 0;
+        }
+        lastCommitNanos = nowNanos;
+        estimatedLag += (Math.clamp(latestTimestamp - commitTimestamp, 0, MAX_LAG) - estimatedLag) / SMOOTHING_COUNT;
+    }
+
+    /** Takes the values of a confirmed grant. {@link #resumeWaiters} must follow. */
+    void acceptGrant(long grantedTimestamp, long grantedStableTimestamp) {
+        latestTimestamp = Math.max(latestTimestamp, grantedTimestamp);
+        stableTimestamp = Math.max(stableTimestamp, grantedStableTimestamp);
+    }
+
+    void resumeWaiters() {
+        if (waiters.isEmpty()) {
+            return;
+        }
+        List<Waiter> previous = waiters;
+        waiters = new ArrayList<>();
+        for (Waiter waiter : previous) {
+            if (isStable(waiter.timestamp)) {
+                waiter.finish(true);
+            } else {
+                waiters.add(waiter);
+            }
+        }
+    }
+
+    /** See {@link ClusterView#waitUntilStable}. */
+    CompletableFuture<Boolean> waitUntilStable(long timestamp, long deadlineNanos) {
+        if (isStable(timestamp)) {
+            return STABLE;
+        }
+        Waiter waiter = new Waiter(timestamp, deadlineNanos);
+        waiters.add(waiter);
+        // An earlier request would shorten the lag of the whole cluster.
+        long writeLag = getWriteLag();
+        long delayNanos = Math.min(
+                Timestamps.toNanos(Math.min(writeLag, timestamp + writeLag - latestTimestamp)),
+                (deadlineNanos - loop.getNanos()) / 4);
+        if (delayNanos > 0) {
+            waiter.timer = loop.schedule(delayNanos, waiter::publishUntilDeadline);
+        } else {
+            waiter.publishUntilDeadline();
+        }
+        return waiter;
+    }
+
+    /** Each later grant has a higher stable timestamp, which includes the commits in the gap after this one. */
+    private boolean isStable(long timestamp) {
+        return Timestamps.roundDown(timestamp) <= stableTimestamp;
+    }
+
+    private final class Waiter extends CompletableFuture<Boolean> {
+        final long timestamp;
+        private final long deadlineNanos;
+
+        @Nullable
+        Cancellable timer;
+
+        Waiter(long timestamp, long deadlineNanos) {
+            this.timestamp = timestamp;
+            this.deadlineNanos = deadlineNanos;
+        }
+
+        void publishUntilDeadline() {
+            timer = loop.schedule(Math.max(0, deadlineNanos - loop.getNanos()), () -> {
+                waiters.remove(this);
+                finish(false);
+            });
+            publish();
+        }
+
+        private void publish() {
+            if (!isDone()) {
+                publisher.apply(timestamp).whenComplete((_, _) -> publish());
+            }
+        }
+
+        void finish(boolean isStable) {
+            if (timer != null) {
+                timer.cancel();
+            }
+            complete(isStable);
+        }
+    }
+}
