@@ -4,11 +4,10 @@ What the first changes after 0.3.0 left open, and the traps that they uncovered.
 
 ## Front cache
 
-- Look-ups took 44% of a lane before prefetching. Candidates: one entry for all short lists of a vertex and direction, no second look-up of a deferred key, and less allocation.
-- One loop applies the whole stream, at about 200 ns per uncached change and 2.5 us per cached one on a busy host. At 150,000 writes/s that is a core, and a saturated loop delays every hit. The lanes' queue of misses to it has no bound.
+- One loop applies the whole stream, at about 200 ns per uncached change and 2.5 us per cached one on a busy host. At 150,000 writes/s that is a core, and a saturated loop delays every hit.
 - The stream is 73 bytes per change, or 30 MB/s per front server. Nothing stops fills or syncs at a low hit ratio. A leader change discards a partition's entries.
 - The replicated filter is not built. Its events need a hash of the property key, so that uncached rows are tested without decoding.
-- The deliberate bug `cache-ignore-epoch` passed about 800 seeds, and removing the epoch check of `ChangeStream.sync` passed 600. Both need a scripted test. The differential and Gherkin tests have not run with the cache.
+- The differential and Gherkin tests have not run with the cache.
 
 ## Splits
 

@@ -178,6 +178,18 @@ public final class IdList extends AbstractList<ElementId> implements RandomAcces
         }
     }
 
+    /** Adds the id whose encoding starts at {@code offset} of {@code bytes}. */
+    public void addEncoded(byte[] bytes, int offset) {
+        ByteReader reader = new ByteReader(bytes, offset, bytes.length - offset);
+        int tag = reader.readByte();
+        if (tag == ElementId.STRING_TAG) {
+            int length = reader.readVarInt();
+            addString(bytes, reader.skip(length), length);
+        } else {
+            addInteger(ElementId.readInteger(reader, tag));
+        }
+    }
+
     /** Adds the id at {@code index} of {@code source}. */
     public void addId(IdList source, int index) {
         long span = source.getSpan(index);

@@ -61,8 +61,8 @@ final class FrontOptions {
     private ReadPolicy readPolicy = ReadPolicy.LEADER;
 
     /**
-     * A traversal whose rows and lists are cached takes two round trips at any depth, and storage reads none of its keys. Off because
-     * the protocol is new, and no independent fault test has attacked it yet. Turn it on if the vertices that are read often fit. See
+     * A traversal whose rows and lists are cached takes two round trips at any depth, and storage reads none of its keys. Off until
+     * timed runs show that it wins overall, also at a low hit ratio. Turn it on if the vertices that are read often fit. See
      * journal/decisions/front-cache.md.
      */
     @Option(

@@ -1,97 +1,65 @@
 package io.stratagraph.protocol.stream;
 
 import io.stratagraph.model.ElementId;
-import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
-import io.stratagraph.model.codec.Codec;
-import io.stratagraph.model.codec.MalformedDataException;
-import io.stratagraph.model.codec.typed.Codecs;
+import io.stratagraph.model.codec.typed.ValueCodec;
 import io.stratagraph.model.graph.Direction;
-import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.PropertyValue;
 import java.util.List;
+import java.util.function.Function;
 
 /**
- * The encoding of a change stream. A reader finds the cache key of each mutation without decoding the mutation.
+ * The encoding of a change stream, and its writer. A reader finds the target of each change without decoding the change, and
+ * copies ids and values without decoding them.
  *
  * <pre>
  * event    = locked | released
- * locked   = LOCKED | transaction id | minCommitTimestamp | (key length | key | mutation length | mutation)* | 0
+ * locked   = LOCKED | transaction id | minCommitTimestamp | (target | vertex | length | change)* | 0
  * released = RELEASED | transaction id | commit timestamp, or 0 after an abort
- * key      = ROW | vertex, or OUT_LIST or IN_LIST | vertex | label
+ * target   = ROW, OUT_EDGES or IN_EDGES
+ * change   = CREATE_VERTEX | label | (key | length | values)*, or DROP_VERTEX, or SET_PROPERTY | key | values, or
+ *            ADD_EDGE or REMOVE_EDGE | label | neighbor | local id | is supplied | (key | value)*
  * </pre>
  *
- * A mutation of length 0 was omitted because of its size, and invalidates its key.
+ * A label or key is 1 + its index in {@link StreamMethods.Events#names}, or 0 and a string. A change of length 0 was omitted because
+ * of its size, and invalidates its target.
  */
 public final class ChangeEvents {
-    public static final Codec<Mutation> MUTATION_CODEC = Codecs.forType(Mutation.class);
-
     /** The commit timestamp of an aborted transaction. */
     public static final long ABORTED = 0;
 
-    private static final int MAX_MUTATION_BYTES = 2 << 10;
-    private static final int LOCKED = 1;
-    private static final int RELEASED = 2;
-    private static final int ROW = 0;
-    private static final int OUT_LIST = 1;
-    private static final int IN_LIST = 2;
+    public static final int LOCKED = 1;
+    public static final int RELEASED = 2;
 
-    /** Receives events. Offsets refer to {@code events}. */
-    public interface Listener {
-        /** Called for each mutation of a transaction that has taken its locks, in their order. */
-        void onLocked(
-                long transactionId,
-                long minCommitTimestamp,
-                byte[] events,
-                int keyOffset,
-                int keyLength,
-                int mutationOffset,
-                int mutationLength);
+    public static final int ROW = 1;
+    public static final int OUT_EDGES = 2;
+    public static final int IN_EDGES = 3;
 
-        default void onReleased(long transactionId, long commitTimestamp) {}
+    public static final int CREATE_VERTEX = 1;
+    public static final int DROP_VERTEX = 2;
+    public static final int SET_PROPERTY = 3;
+    public static final int ADD_EDGE = 4;
+    public static final int REMOVE_EDGE = 5;
+
+    private static final int MAX_CHANGE_BYTES = 2 << 10;
+
+    private final Function<String, byte[]> nameEncoder;
+    private final ByteWriter change = new ByteWriter();
+    private final ByteWriter values = new ByteWriter();
+
+    public ChangeEvents(Function<String, byte[]> nameEncoder) {
+        this.nameEncoder = nameEncoder;
     }
 
-    private ChangeEvents() {}
-
-    public static void writeRowKey(ByteWriter writer, ElementId vertex) {
-        writer.writeByte(ROW);
-        vertex.writeTo(writer);
+    public static int getTarget(Direction half) {
+        return half == Direction.OUT ? OUT_EDGES : IN_EDGES;
     }
 
-    /** Writes the key of a list up to its label, which the caller appends as a string. */
-    public static void writeListKeyPrefix(ByteWriter writer, ElementId vertex, Direction direction) {
-        writer.writeByte(direction == Direction.OUT ? OUT_LIST : IN_LIST);
-        vertex.writeTo(writer);
-    }
-
-    public static boolean isRowKey(byte[] key) {
-        return key[0] == ROW;
-    }
-
-    /** Appends a locked event, with only the keys unless {@code includesMutations}. Overwrites {@code scratch}. */
-    public static void writeLocked(
-            ByteWriter writer,
-            long transactionId,
-            long minCommitTimestamp,
-            List<Mutation> mutations,
-            boolean includesMutations,
-            ByteWriter scratch) {
-        writer.writeByte(LOCKED);
-        writer.writeLong(transactionId);
-        writer.writeLong(minCommitTimestamp);
-        for (Mutation mutation : mutations) {
-            scratch.truncate(0);
-            writeKey(scratch, mutation);
-            if (scratch.getSize() > 0) {
-                writeField(writer, scratch, scratch.getSize());
-                scratch.truncate(0);
-                if (includesMutations) {
-                    MUTATION_CODEC.encode(scratch, mutation);
-                }
-                writeField(writer, scratch, scratch.getSize() <= MAX_MUTATION_BYTES ? scratch.getSize() : 0);
-            }
-        }
-        writer.writeVarInt(0);
+    /** Returns a positive number that orders the lists of a vertex as storage does: by the varint of the label's {@code token}. */
+    public static int computeRank(int token) {
+        return token < 0x80 ? token << Byte.SIZE : (((token & 0x7F) | 0x80) << Byte.SIZE) | (token >>> 7);
     }
 
     public static void writeReleased(ByteWriter writer, long transactionId, long commitTimestamp) {
@@ -100,48 +68,84 @@ public final class ChangeEvents {
         writer.writeLong(commitTimestamp);
     }
 
-    /** Passes the events from {@code offset} on to {@code listener}. */
-    public static void readEvents(byte[] events, int offset, Listener listener) {
-        ByteReader reader = new ByteReader(events, offset, events.length - offset);
-        while (reader.hasRemaining()) {
-            int tag = reader.readByte();
-            long transactionId = reader.readLong();
-            long timestamp = reader.readLong();
-            if (tag == RELEASED) {
-                listener.onReleased(transactionId, timestamp);
-                continue;
-            }
-            if (tag != LOCKED) {
-                throw new MalformedDataException("Unknown tag=%d of a change event".formatted(tag));
-            }
-            for (int keyLength = reader.readVarInt(); keyLength > 0; keyLength = reader.readVarInt()) {
-                int keyOffset = reader.skip(keyLength);
-                int mutationLength = reader.readVarInt();
-                int mutationOffset = reader.skip(mutationLength);
-                listener.onLocked(
-                        transactionId, timestamp, events, keyOffset, keyLength, mutationOffset, mutationLength);
+    /** Appends a locked event, with only the targets unless {@code includesChanges}. */
+    public void writeLocked(
+            ByteWriter writer,
+            long transactionId,
+            long minCommitTimestamp,
+            List<Mutation> mutations,
+            boolean includesChanges) {
+        writer.writeByte(LOCKED);
+        writer.writeLong(transactionId);
+        writer.writeLong(minCommitTimestamp);
+        for (Mutation mutation : mutations) {
+            if (tryWriteTarget(writer, mutation)) {
+                change.truncate(0);
+                if (includesChanges) {
+                    encodeChange(mutation);
+                }
+                writeField(writer, change, change.getSize() <= MAX_CHANGE_BYTES ? change.getSize() : 0);
             }
         }
+        writer.writeByte(0);
     }
 
-    /** Writes nothing if {@code mutation} changes no row and no list. */
-    private static void writeKey(ByteWriter writer, Mutation mutation) {
-        switch (mutation) {
-            case Mutation.CreateVertex create ->
-                writeRowKey(writer, create.vertex().id());
-            case Mutation.DropVertex drop -> writeRowKey(writer, drop.vertex());
-            case Mutation.SetProperty write -> writeRowKey(writer, write.vertex());
+    /** Returns false if {@code mutation} changes no row and no list. */
+    private static boolean tryWriteTarget(ByteWriter writer, Mutation mutation) {
+        return switch (mutation) {
             case Mutation.AddEdge add ->
-                writeListKey(writer, add.half(), add.edge().key());
+                writeTarget(writer, getTarget(add.half()), add.edge().key().getVertex(add.half()));
+            case Mutation.SetProperty write -> writeTarget(writer, ROW, write.vertex());
+            case Mutation.CreateVertex create ->
+                writeTarget(writer, ROW, create.vertex().id());
+            case Mutation.DropVertex drop -> writeTarget(writer, ROW, drop.vertex());
             case Mutation.RemoveEdge removal ->
-                writeListKey(writer, removal.half(), removal.edge().key());
+                writeTarget(
+                        writer, getTarget(removal.half()), removal.edge().key().getVertex(removal.half()));
+            case Mutation.PutClaim _, Mutation.RemoveClaim _, Mutation.MarkVertex _ -> false;
+        };
+    }
+
+    private static boolean writeTarget(ByteWriter writer, int target, ElementId vertex) {
+        writer.writeByte(target);
+        vertex.writeTo(writer);
+        return true;
+    }
+
+    private void encodeChange(Mutation mutation) {
+        switch (mutation) {
+            case Mutation.AddEdge add -> encodeEdge(ADD_EDGE, add.half(), add.edge());
+            case Mutation.SetProperty write -> {
+                change.writeByte(SET_PROPERTY);
+                change.writeRaw(nameEncoder.apply(write.key()));
+                change.writeList(write.values(), PropertyValue.CODEC);
+            }
+            case Mutation.CreateVertex create -> {
+                change.writeByte(CREATE_VERTEX);
+                change.writeRaw(nameEncoder.apply(create.vertex().label()));
+                create.vertex().properties().forEach((key, keyValues) -> {
+                    change.writeRaw(nameEncoder.apply(key));
+                    values.truncate(0);
+                    values.writeList(keyValues, PropertyValue.CODEC);
+                    writeField(change, values, values.getSize());
+                });
+            }
+            case Mutation.DropVertex _ -> change.writeByte(DROP_VERTEX);
+            case Mutation.RemoveEdge removal -> encodeEdge(REMOVE_EDGE, removal.half(), removal.edge());
             case Mutation.PutClaim _, Mutation.RemoveClaim _, Mutation.MarkVertex _ -> {}
         }
     }
 
-    private static void writeListKey(ByteWriter writer, Direction half, EdgeKey edge) {
-        writeListKeyPrefix(writer, edge.getVertex(half), half);
-        writer.writeString(edge.label());
+    private void encodeEdge(int operation, Direction half, EdgeRecord edge) {
+        change.writeByte(operation);
+        change.writeRaw(nameEncoder.apply(edge.key().label()));
+        edge.key().getVertex(half.getOpposite()).writeTo(change);
+        edge.key().localId().writeTo(change);
+        change.writeBoolean(edge.key().supplied());
+        edge.properties().forEach((key, value) -> {
+            change.writeRaw(nameEncoder.apply(key));
+            ValueCodec.INSTANCE.encode(change, value);
+        });
     }
 
     private static void writeField(ByteWriter writer, ByteWriter field, int length) {

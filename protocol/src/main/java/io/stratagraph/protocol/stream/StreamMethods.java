@@ -1,6 +1,7 @@
 package io.stratagraph.protocol.stream;
 
 import io.stratagraph.model.SlotRange;
+import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.runtime.RpcMethod;
 import io.stratagraph.runtime.work.WorkClass;
 import java.util.List;
@@ -48,7 +49,8 @@ public final class StreamMethods {
      * @param closedTimestamp every write that commits at or below it, under any leader, was locked before the end of {@code events}
      * @param oldestLockTimestamp the lowest {@code minCommitTimestamp} of a write that holds locks, or {@link Long#MAX_VALUE}
      * @param newestLockTimestamp at least the highest one
-     * @param names the first labels and keys in the order in which the partition stores lists; null if the reader has them
+     * @param names the partition's labels and keys that have a token, from 1; null if the reader has them
+     * @param layout null unless {@code isRestart}
      */
     public record Events(
             long streamId,
@@ -58,6 +60,14 @@ public final class StreamMethods {
             long closedTimestamp,
             long oldestLockTimestamp,
             long newestLockTimestamp,
-            @Nullable List<String> names)
+            @Nullable List<String> names,
+            @Nullable ListLayout layout)
             implements Result {}
+
+    /**
+     * How a leader stores edge lists. A change of it starts a new stream.
+     *
+     * @param migratingLabels those whose edges are not all in {@code orders} yet
+     */
+    public record ListLayout(List<EdgeOrder> orders, List<String> migratingLabels) {}
 }

@@ -79,18 +79,14 @@ public final class CacheTable {
 
     /** Returns the address of {@code key}, or {@link #ABSENT}. */
     long find(int namespace, Slice key) {
-        return find(namespace, key.array(), key.offset(), key.length());
-    }
-
-    long find(int namespace, byte[] key, int keyOffset, int keyLength) {
-        long hash = computeHash(namespace, key, keyOffset, keyLength);
+        long hash = computeHash(namespace, key.array(), key.offset(), key.length());
         int bucketId = bucketIds[getSlot(hash)];
         CacheBucket bucket = buckets.getBucket(bucketId);
         int tag = (int) hash & TAG_MASK;
         for (int first = 0; first < bucket.getEntryCount(); first += CacheBucket.BLOCK_ENTRY_COUNT) {
             for (long matches = bucket.matchTag(tag, first); matches != 0; matches &= matches - 1) {
                 int index = first + CacheBucket.getFirstMatch(matches);
-                if (bucket.getTag(index) == tag && hasKey(bucket, index, namespace, key, keyOffset, keyLength)) {
+                if (bucket.getTag(index) == tag && hasKey(bucket, index, namespace, key)) {
                     return toAddress(bucketId, index);
                 }
             }
@@ -146,14 +142,6 @@ public final class CacheTable {
         int valueLength = bucket.getEntryEnd(index) - valueStart;
         bucket.recordUse(index);
         return new Slice(array, valueStart, valueLength);
-    }
-
-    int getBucketId(long hash) {
-        return bucketIds[getSlot(hash)];
-    }
-
-    CacheBucket getBucketById(int bucketId) {
-        return buckets.getBucket(bucketId);
     }
 
     Slice getValue(long address) {
@@ -305,13 +293,12 @@ public final class CacheTable {
         return ABSENT;
     }
 
-    private static boolean hasKey(
-            CacheBucket bucket, int index, int namespace, byte[] key, int keyOffset, int keyLength) {
+    private static boolean hasKey(CacheBucket bucket, int index, int namespace, Slice key) {
         byte[] array = bucket.array();
         int lengthPosition = skipNamespace(array, bucket.getEntryStart(index), namespace);
         return lengthPosition >= 0
-                && (array[lengthPosition] & 0xFF) >>> 1 == keyLength
-                && areEqual(array, lengthPosition + 1, key, keyOffset, keyLength);
+                && (array[lengthPosition] & 0xFF) >>> 1 == key.length()
+                && areEqual(array, lengthPosition + 1, key.array(), key.offset(), key.length());
     }
 
     private static boolean areEqual(byte[] left, int leftOffset, byte[] right, int rightOffset, int length) {

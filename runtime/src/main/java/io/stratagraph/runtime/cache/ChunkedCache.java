@@ -102,13 +102,6 @@ public final class ChunkedCache {
         return table.find(namespace, toTableKey(namespace, key)) != CacheTable.ABSENT;
     }
 
-    /** Like the other overload, and allocates nothing for a short key. */
-    public boolean contains(int namespace, byte[] key, int keyOffset, int keyLength) {
-        return keyLength <= CacheTable.MAX_KEY_BYTES
-                ? table.find(namespace, key, keyOffset, keyLength) != CacheTable.ABSENT
-                : contains(namespace, new Slice(key, keyOffset, keyLength));
-    }
-
     /** Sets the value of {@code key}. Otherwise removes the key and returns false. {@code value} is not part of this cache. */
     public boolean put(int namespace, Slice key, Slice value, Insertion insertion) {
         Slice tableKey = toTableKey(namespace, key);

@@ -7,6 +7,7 @@ import io.stratagraph.model.codec.typed.ValueCodec;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.value.OrderType;
 import io.stratagraph.runtime.cache.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -53,9 +53,9 @@ public final class NameDictionary {
         return encodings.containsKey(name) || names.size() == MAX_TOKEN_COUNT || name.length() > MAX_NAME_LENGTH;
     }
 
-    /** Returns the names whose token is one byte, in the order of the keys that start with them. Valid until the next write. */
-    public List<String> listOrderedNames() {
-        return names.subList(0, Math.min(names.size(), Byte.MAX_VALUE));
+    /** Returns the names that have a token, in the order of their tokens. */
+    public List<String> listNames() {
+        return List.copyOf(names);
     }
 
     public byte[][] encodeAll(List<String> nameList) {

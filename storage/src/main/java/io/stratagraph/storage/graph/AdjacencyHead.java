@@ -2,11 +2,11 @@ package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.value.OrderType;
 import io.stratagraph.runtime.cache.Slice;
 import io.stratagraph.storage.format.EdgeFormat;
 import io.stratagraph.storage.format.KeyLayout;
 import io.stratagraph.storage.format.NameDictionary;
-import io.stratagraph.storage.format.OrderType;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -81,6 +81,10 @@ final class EdgeLayouts {
         return !state.migratingLabels.isEmpty();
     }
 
+    List<String> listMigratingLabels() {
+        return state.migratingLabels;
+    }
+
     void recordMove(byte[] edgeKey) {
         moveCountsByBucket.merge(layout.getBucket(edgeKey), 1L, Long::sum);
     }

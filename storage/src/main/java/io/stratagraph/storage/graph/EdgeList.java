@@ -1,9 +1,9 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.value.OrderType;
 import io.stratagraph.runtime.cache.Slice;
 import io.stratagraph.storage.format.KeyLayout;
-import io.stratagraph.storage.format.OrderType;
 import io.stratagraph.storage.format.StoredEntry;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -181,9 +181,14 @@ public final class GraphStore implements AutoCloseable {
         return TextKeyCache.exceedsCost(vertices.listTexts(mutations, false), maxCost);
     }
 
-    /** See {@link NameDictionary#listOrderedNames}. */
-    public List<String> listOrderedNames() {
-        return names.listOrderedNames();
+    /** Returns the names of this replica. The caller must assign no token. */
+    public NameDictionary getNames() {
+        return names;
+    }
+
+    /** Returns the labels whose edges are not all stored in the schema's edge order yet. */
+    public List<String> listMigratingLabels() {
+        return edgeLayouts.listMigratingLabels();
     }
 
     public TextKeyCache getTextKeys() {

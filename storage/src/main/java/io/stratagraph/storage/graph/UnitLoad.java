@@ -1,6 +1,7 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.value.OrderType;
 import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.cache.Slice;
@@ -8,7 +9,6 @@ import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.storage.format.EdgeFormat;
 import io.stratagraph.storage.format.KeyLayout;
 import io.stratagraph.storage.format.NameDictionary;
-import io.stratagraph.storage.format.OrderType;
 import io.stratagraph.storage.format.RowStub;
 import io.stratagraph.storage.format.StoredEntry;
 import java.util.ArrayList;

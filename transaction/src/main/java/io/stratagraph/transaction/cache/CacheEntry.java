@@ -1,140 +1,181 @@
 package io.stratagraph.transaction.cache;
 
-import io.stratagraph.model.codec.ByteReader;
-import io.stratagraph.model.codec.ByteWriter;
-import io.stratagraph.model.graph.Mutation;
-import io.stratagraph.runtime.cache.Slice;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A row or list at {@code baseTimestamp}, and the changes that the stream has delivered for it. It is a view of packed bytes.
+ * The immutable state of an entry: a value at {@code baseTimestamp}, and the changes that the stream has delivered for it.
  *
  * <p>Invariant of a ready entry: each write to its key that has been locked is in {@code base}, is among {@code changes}, has aborted,
- * lies past the end of a truncated list, or has an excluded scope. No committed change is at or below {@code baseTimestamp}.
+ * has a label that the entry lacks, lies past the end of a truncated list, or has an excluded scope. No committed change is at or below
+ * {@code baseTimestamp}.
  *
- * @param baseTimestamp while the entry is filling, the id of its fill instead
- * @param base a {@link CachedRow} or a {@link CachedList}
+ * @param baseTimestamp {@link #FILLING} or {@link #OVERSIZED} unless the entry is ready
+ * @param base a {@link CachedRow} or {@link CachedLists}. While the entry is filling, it has the labels of the fill without edges
+ * @param changes first the committed ones in the order of their versions, and then the others in the order of their locks
+ * @param latest {@code base} after all committed changes, which is what nearly every snapshot reads
  */
-record CacheEntry(State state, long baseTimestamp, Slice base, List<Change> changes) {
-    private static final State[] STATES = State.values();
+record CacheEntry(long baseTimestamp, byte[] base, Change[] changes, int committedCount, byte[] latest) {
+    /** The entry collects changes until its base has been read. */
+    static final long FILLING = Long.MAX_VALUE;
 
-    enum State {
-        /** Collects changes until its base has been read. */
-        FILLING,
-        READY,
-        /** Keeps a value that is too large from being read again and again. */
-        OVERSIZED
+    /** The entry keeps a value that is too large from being read again and again. */
+    static final long OVERSIZED = Long.MAX_VALUE - 1;
+
+    private static final Change[] NO_CHANGES = new Change[0];
+
+    static CacheEntry ofValue(long timestamp, byte[] value) {
+        return new CacheEntry(timestamp, value, NO_CHANGES, 0, value);
     }
 
-    static CacheEntry decode(Slice bytes) {
-        ByteReader reader = bytes.newReader();
-        State state = STATES[reader.readByte()];
-        long baseTimestamp = reader.readLong();
-        Slice base = Slice.read(reader);
-        List<Change> changes = reader.hasRemaining() ? new ArrayList<>() : List.of();
-        while (reader.hasRemaining()) {
-            changes.add(Change.readFrom(reader));
-        }
-        return new CacheEntry(state, baseTimestamp, base, changes);
+    /** An entry that is not ready has a {@code baseTimestamp} above every snapshot. */
+    static boolean servesSnapshot(long baseTimestamp, long timestamp) {
+        return baseTimestamp <= timestamp;
     }
 
-    void writeTo(ByteWriter writer) {
-        writer.writeByte(state.ordinal());
-        writer.writeLong(baseTimestamp);
-        writer.writeVarInt(base.length());
-        base.writeTo(writer);
-        changes.forEach(change -> change.writeTo(writer));
+    boolean isReady() {
+        return baseTimestamp < OVERSIZED;
     }
 
-    boolean servesSnapshot(long timestamp) {
-        return state == State.READY && baseTimestamp <= timestamp;
+    boolean isPackable() {
+        return changes.length == 0 && baseTimestamp != FILLING;
     }
 
-    /**
-     * Returns the mutations that lead from the base to the snapshot at {@code timestamp}, in their order, or null if a pending one may
-     * be among them.
-     *
-     * @param isUsed selects the changes that the caller needs
-     * @param isBlocking selects, of those, the pending ones that could change the caller's result
-     */
-    @Nullable
-    List<Mutation> listMutations(long timestamp, Predicate<Change> isUsed, Predicate<Change> isBlocking) {
-        List<Change> visible = new ArrayList<>();
-        for (Change change : changes) {
-            if (change.timestamp() <= timestamp && isUsed.test(change)) {
-                if (change.isCommitted()) {
-                    visible.add(change);
-                } else if (isBlocking.test(change)) {
-                    return null;
-                }
+    /** Returns whether a pending change that {@code affectsResult} accepts may be part of the snapshot at {@code timestamp}. */
+    boolean hasBlockingChange(long timestamp, Predicate<Change> affectsResult) {
+        for (int index = committedCount; index < changes.length; index++) {
+            if (changes[index].timestamp() <= timestamp && affectsResult.test(changes[index])) {
+                return true;
             }
         }
-        visible.sort(Change.VERSION_ORDER);
-        return visible.stream().map(Change::decodeMutation).toList();
+        return false;
     }
 
-    CacheEntry withChange(Change change) {
-        List<Change> extended = new ArrayList<>(changes);
-        extended.add(change);
-        return new CacheEntry(state, baseTimestamp, base, extended);
+    /** Returns the base after the changes that have committed through {@code timestamp}. */
+    byte[] computeValue(long timestamp, CacheOptions options) {
+        int count = countCommits(timestamp);
+        return count == committedCount ? latest : applyChanges(base, changes, 0, count, options);
     }
 
-    CacheEntry withoutChanges(Predicate<Change> isRemoved) {
-        List<Change> remaining = new ArrayList<>(changes);
-        remaining.removeIf(isRemoved);
-        return new CacheEntry(state, baseTimestamp, base, remaining);
+    /** Returns the highest commit timestamp of a change, or 0. */
+    long findLastCommit() {
+        return committedCount == 0 ? 0 : changes[committedCount - 1].timestamp();
     }
 
     boolean isExcluded(int scope) {
-        return changes.stream().anyMatch(change -> change.isExclusion() && change.scope() == scope);
-    }
-
-    long countChanges(int scope) {
-        return changes.stream().filter(change -> change.scope() == scope).count();
-    }
-
-    /** Records the outcome of a transaction; {@code commitTimestamp} is null after an abort. */
-    CacheEntry withOutcome(long transactionId, @Nullable Long commitTimestamp) {
-        List<Change> remaining = new ArrayList<>();
-        for (Change change : changes) {
-            if (change.transactionId() != transactionId || change.isExclusion()) {
-                remaining.add(change);
-            } else if (commitTimestamp != null) {
-                remaining.add(change.withCommit(commitTimestamp));
+        for (int index = committedCount; index < changes.length; index++) {
+            if (changes[index].isExclusion() && changes[index].scope() == scope) {
+                return true;
             }
         }
-        CacheEntry entry = new CacheEntry(state, baseTimestamp, base, remaining);
-        return state == State.READY ? entry.withBase(baseTimestamp, base) : entry;
+        return false;
     }
 
-    /** Returns a ready entry without the changes that {@code newBase} includes. */
-    CacheEntry withBase(long newTimestamp, Slice newBase) {
-        return new CacheEntry(State.READY, newTimestamp, newBase, changes)
-                .withoutChanges(change -> change.isCommitted() && change.timestamp() <= newTimestamp);
-    }
-
-    /** Returns the highest commit timestamp of a change up to {@code maxTimestamp}, or 0. */
-    long findLastCommit(long maxTimestamp) {
-        long lastCommit = 0;
+    int countChanges(int scope) {
+        int count = 0;
         for (Change change : changes) {
-            if (change.isCommitted() && change.timestamp() <= maxTimestamp) {
-                lastCommit = Math.max(lastCommit, change.timestamp());
+            count += change.scope() == scope ? 1 : 0;
+        }
+        return count;
+    }
+
+    CacheEntry withPendingChange(Change change) {
+        Change[] extended = Arrays.copyOf(changes, changes.length + 1);
+        extended[changes.length] = change;
+        return new CacheEntry(baseTimestamp, base, extended, committedCount, latest);
+    }
+
+    /** Records the commit of a transaction, and drops its changes if the base includes them. */
+    CacheEntry withCommit(long transactionId, long commitTimestamp, CacheOptions options) {
+        if (isReady() && commitTimestamp <= baseTimestamp) {
+            return withoutPendingChanges(transactionId);
+        }
+        Change[] sorted = changes.clone();
+        int count = committedCount;
+        boolean isInOrder = true;
+        for (int index = committedCount; index < sorted.length; index++) {
+            if (isPendingChange(sorted[index], transactionId)) {
+                Change committed = sorted[index].withCommit(commitTimestamp);
+                int position = count++;
+                for (; position > 0 && committed.precedes(sorted[position - 1]); position--) {
+                    isInOrder = false;
+                }
+                System.arraycopy(sorted, position, sorted, position + 1, index - position);
+                sorted[position] = committed;
             }
         }
-        return lastCommit;
+        byte[] value = !isReady()
+                ? base
+                : applyChanges(isInOrder ? latest : base, sorted, isInOrder ? committedCount : 0, count, options);
+        return new CacheEntry(baseTimestamp, base, sorted, count, value);
+    }
+
+    CacheEntry withoutPendingChanges(long transactionId) {
+        Change[] remaining = removeChanges(change -> isPendingChange(change, transactionId));
+        return new CacheEntry(baseTimestamp, base, remaining, committedCount, latest);
+    }
+
+    /** Returns the entry with another base, and without the changes that {@code isRemoved} accepts. */
+    CacheEntry withBase(long timestamp, byte[] newBase, Predicate<Change> isRemoved, CacheOptions options) {
+        Change[] remaining = removeChanges(isRemoved);
+        int count = 0;
+        while (count < remaining.length && remaining[count].isCommitted()) {
+            count++;
+        }
+        byte[] value = timestamp == FILLING ? newBase : applyChanges(newBase, remaining, 0, count, options);
+        return new CacheEntry(timestamp, newBase, remaining, count, value);
+    }
+
+    /** Merges the changes through {@code horizon}, which must be closed, that no pending one can precede. */
+    CacheEntry mergeChanges(long horizon, CacheOptions options) {
+        int count = isReady() ? countCommits(Math.min(horizon, findFirstPending() - 1)) : 0;
+        if (count == 0) {
+            return this;
+        }
+        long timestamp = changes[count - 1].timestamp();
+        Change[] remaining = count == changes.length ? NO_CHANGES : Arrays.copyOfRange(changes, count, changes.length);
+        return new CacheEntry(timestamp, computeValue(timestamp, options), remaining, committedCount - count, latest);
+    }
+
+    private int countCommits(long maxTimestamp) {
+        int count = committedCount;
+        while (count > 0 && changes[count - 1].timestamp() > maxTimestamp) {
+            count--;
+        }
+        return count;
     }
 
     /** Returns the lowest timestamp at which a pending change may commit, or {@link Long#MAX_VALUE}. */
-    long findFirstPending() {
+    private long findFirstPending() {
         long firstPending = Long.MAX_VALUE;
-        for (Change change : changes) {
-            if (!change.isCommitted() && !change.isExclusion()) {
-                firstPending = Math.min(firstPending, change.timestamp());
+        for (int index = committedCount; index < changes.length; index++) {
+            if (!changes[index].isExclusion()) {
+                firstPending = Math.min(firstPending, changes[index].timestamp());
             }
         }
         return firstPending;
+    }
+
+    private Change[] removeChanges(Predicate<Change> isRemoved) {
+        Change[] remaining = new Change[changes.length];
+        int count = 0;
+        for (Change change : changes) {
+            if (!isRemoved.test(change)) {
+                remaining[count++] = change;
+            }
+        }
+        return count == 0 ? NO_CHANGES : Arrays.copyOf(remaining, count);
+    }
+
+    private static boolean isPendingChange(Change change, long transactionId) {
+        return change.transactionId() == transactionId && !change.isCommitted() && !change.isExclusion();
+    }
+
+    private static byte[] applyChanges(byte[] value, Change[] changes, int start, int end, CacheOptions options) {
+        byte[] result = value;
+        for (int index = start; index < end; index++) {
+            result = changes[index].applyTo(result, options);
+        }
+        return result;
     }
 }

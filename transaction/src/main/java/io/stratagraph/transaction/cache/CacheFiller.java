@@ -3,13 +3,13 @@ package io.stratagraph.transaction.cache;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.ReadPolicy;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.stream.ChangeEvents;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
-import io.stratagraph.runtime.cache.Slice;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.transaction.read.ReadBatcher;
@@ -37,10 +37,11 @@ final class CacheFiller {
     private static final int MAX_OPEN_FILL_COUNT = 4_096;
 
     private static final int MAX_BATCH_SIZE = 256;
+    private static final int MAX_LIST_COUNT = 2 * LaneReader.MAX_LABEL_COUNT;
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** The fills of one read. A partition without a leader delays only its own. */
-    private record BatchKey(int partition, Fill.@Nullable ListShape list) {}
+    private record BatchKey(CacheUpdater updater, List<Fill.ListShape> lists) {}
 
     private final NodeRuntime runtime;
     private final ClusterView view;
@@ -48,10 +49,8 @@ final class CacheFiller {
     private final CacheOptions options;
     private final CacheMetrics metrics;
     private final ReadBatcher batcher;
-    private final ByteWriter keyBuffer = new ByteWriter();
     private List<Fill> waitingFills = new ArrayList<>();
     private int openFillCount;
-    private long nextFillId;
 
     CacheFiller(
             NodeRuntime runtime,
@@ -75,21 +74,17 @@ final class CacheFiller {
         if (subscription == null || updater == null || subscription.isFailing || openFillCount >= MAX_OPEN_FILL_COUNT) {
             return;
         }
-        if (!(operation instanceof ReadOperation.Adjacency read)) {
-            keyBuffer.truncate(0);
-            ChangeEvents.writeRowKey(keyBuffer, vertex);
-            beginFill(subscription, updater, vertex, null, false);
-            return;
-        }
-        AdjacencyQuery query = read.query();
-        boolean isLong = outcome == Outcome.TOO_SHORT || query.limit() > options.shortListLength();
-        int maxLength = isLong ? options.longListLength() : options.shortListLength();
-        for (String label : query.labels()) {
-            keyBuffer.truncate(0);
-            ChangeEvents.writeListKeyPrefix(keyBuffer, vertex, query.direction());
-            keyBuffer.writeString(label);
-            Fill.ListShape shape = new Fill.ListShape(query.direction(), label, maxLength);
-            beginFill(subscription, updater, vertex, shape, outcome == Outcome.TOO_SHORT);
+        internNames(operation, updater.cache.names);
+        byte[] encodedId = ElementId.CODEC.toBytes(vertex);
+        if (operation instanceof ReadOperation.Adjacency read) {
+            int target = ChangeEvents.getTarget(read.query().direction());
+            List<Fill.ListShape> lists =
+                    planLists(updater, read.query(), updater.cache.table.findEntry(target, encodedId), outcome);
+            if (!lists.isEmpty() && !updater.cache.names.isFull()) {
+                beginFill(subscription, updater, vertex, target, lists);
+            }
+        } else if (updater.cache.table.findEntry(ChangeEvents.ROW, encodedId) == null) {
+            beginFill(subscription, updater, vertex, ChangeEvents.ROW, List.of());
         }
     }
 
@@ -118,33 +113,65 @@ final class CacheFiller {
         return !remaining.isEmpty();
     }
 
-    private void beginFill(
-            Subscription subscription,
-            CacheUpdater updater,
-            ElementId vertex,
-            Fill.@Nullable ListShape list,
-            boolean replacesShortList) {
-        byte[] key = keyBuffer.toByteArray();
-        CacheEntry entry = updater.findEntry(key);
-        if (entry != null
-                && !(replacesShortList
-                        && entry.state() == CacheEntry.State.READY
-                        && CachedList.decode(entry.base()).isShort(options.longListLength()))) {
-            return;
+    /** A lookup needs the token of each name of its query, whether or not a cached value has that name. */
+    private static void internNames(ReadOperation operation, NameTable names) {
+        if (operation instanceof ReadOperation.Vertices read) {
+            read.query().labels().forEach(names::intern);
+            internKeys(read.query().filters(), read.query().propertyKeys(), names);
+        } else if (operation instanceof ReadOperation.Adjacency read) {
+            internKeys(read.query().filters(), read.query().propertyKeys(), names);
+            if (read.query().order() != null) {
+                names.intern(read.query().order().key());
+            }
         }
-        long deadlineNanos = runtime.getLoop().getNanos() + TIMEOUT_NANOS;
-        Fill fill = new Fill(
-                nextFillId++,
-                key,
-                vertex,
-                list,
-                subscription,
-                updater,
-                subscription.getNewestLockTimestamp(),
-                deadlineNanos);
-        updater.beginFill(key, fill.id());
-        openFillCount++;
-        waitingFills.add(fill);
+    }
+
+    private static void internKeys(List<PropertyFilter> filters, @Nullable List<String> keys, NameTable names) {
+        filters.forEach(filter -> names.intern(filter.key()));
+        if (keys != null) {
+            keys.forEach(names::intern);
+        }
+    }
+
+    /** Returns the lists of an entry that serves {@code query} and what {@code entry} serves, or none if it would equal that. */
+    private List<Fill.ListShape> planLists(
+            CacheUpdater updater, AdjacencyQuery query, @Nullable OpenEntry entry, Outcome outcome) {
+        if (entry != null && !entry.state.isReady()) {
+            return List.of();
+        }
+        byte[] cached = entry == null ? Fields.EMPTY : entry.state.latest();
+        List<Fill.ListShape> lists = new ArrayList<>();
+        int[] labels = query.labels().stream().mapToInt(updater::internLabel).toArray();
+        boolean isExtended = false;
+        for (int label : labels) {
+            int list = Fields.findField(cached, 0, cached.length, label);
+            boolean isNew = list == Fields.NOT_FOUND;
+            boolean isTooShort = !isNew && outcome == Outcome.TOO_SHORT && CachedLists.isShort(cached, list, options);
+            boolean isLong =
+                    isNew ? query.limit() > options.shortListLength() : isTooShort || CachedLists.isLong(cached, list);
+            lists.add(new Fill.ListShape(query.direction(), label, isLong));
+            isExtended |= isNew || isTooShort;
+        }
+        for (int list = 0; list < cached.length && lists.size() < MAX_LIST_COUNT; list = Fields.getEnd(cached, list)) {
+            int label = Fields.getToken(cached, list);
+            if (!NameTable.containsToken(labels, label)) {
+                lists.add(new Fill.ListShape(query.direction(), label, CachedLists.isLong(cached, list)));
+            }
+        }
+        return isExtended ? lists : List.of();
+    }
+
+    private void beginFill(
+            Subscription subscription, CacheUpdater updater, ElementId vertex, int target, List<Fill.ListShape> lists) {
+        ByteWriter emptyLists = new ByteWriter(Fields.HEADER_BYTES * lists.size());
+        lists.forEach(list -> CachedLists.writeEmptyList(emptyLists, list.label()));
+        OpenEntry entry = updater.beginFill(target, ElementId.CODEC.toBytes(vertex), emptyLists.toByteArray());
+        if (entry.isOpen()) {
+            long deadlineNanos = runtime.getLoop().getNanos() + TIMEOUT_NANOS;
+            openFillCount++;
+            waitingFills.add(new Fill(
+                    entry, vertex, lists, subscription, updater, subscription.getNewestLockTimestamp(), deadlineNanos));
+        }
     }
 
     private void startReads(List<Fill> fills, long timestamp) {
@@ -154,7 +181,7 @@ final class CacheFiller {
                 cancelFill(fill);
                 continue;
             }
-            BatchKey key = new BatchKey(fill.subscription().partition, fill.list());
+            BatchKey key = new BatchKey(fill.updater(), fill.lists());
             List<Fill> batch = batches.computeIfAbsent(key, _ -> new ArrayList<>());
             batch.add(fill);
             if (batch.size() == MAX_BATCH_SIZE) {
@@ -170,11 +197,12 @@ final class CacheFiller {
         RequestContext context = new RequestContext(
                 runtime.getMemoryPool(), WorkClass.SHORT_READ, runtime.getLoop().getNanos() + TIMEOUT_NANOS);
         List<ElementId> ids = fills.stream().map(Fill::vertex).toList();
-        Fill.ListShape list = fills.getFirst().list();
+        List<Fill.ListShape> lists = fills.getFirst().lists();
         Futures.callSafely(() -> {
+                    Snapshot snapshot = new Snapshot(view, batcher, timestamp, context, new ReadCounters());
                     FillReader reader =
-                            new FillReader(new Snapshot(view, batcher, timestamp, context, new ReadCounters()));
-                    return list == null ? reader.readRows(ids) : reader.readLists(ids, list);
+                            new FillReader(snapshot, fills.getFirst().updater(), options);
+                    return lists.isEmpty() ? reader.readRows(ids) : reader.readLists(ids, lists);
                 })
                 .whenComplete((bases, error) -> {
                     context.close();
@@ -182,17 +210,13 @@ final class CacheFiller {
                 });
     }
 
-    private void finishFills(List<Fill> fills, long timestamp, List<Optional<Slice>> bases) {
+    private void finishFills(List<Fill> fills, long timestamp, List<Optional<byte[]>> bases) {
         for (int index = 0; index < fills.size(); index++) {
             Fill fill = fills.get(index);
-            if (index < bases.size()) {
+            if (index < bases.size() && !fill.updater().cache.names.isFull()) {
                 openFillCount--;
                 fill.updater()
-                        .finishFill(
-                                fill.key(),
-                                fill.id(),
-                                timestamp,
-                                bases.get(index).orElse(null));
+                        .finishFill(fill.entry(), timestamp, bases.get(index).orElse(null));
             } else {
                 cancelFill(fill);
             }
@@ -201,6 +225,6 @@ final class CacheFiller {
 
     private void cancelFill(Fill fill) {
         openFillCount--;
-        fill.updater().cancelFill(fill.key(), fill.id());
+        fill.updater().cancelFill(fill.entry());
     }
 }

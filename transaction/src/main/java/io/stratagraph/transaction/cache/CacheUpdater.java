@@ -1,18 +1,14 @@
 package io.stratagraph.transaction.cache;
 
 import io.stratagraph.model.Timestamps;
-import io.stratagraph.model.codec.ByteWriter;
-import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.protocol.stream.ChangeEvents;
-import io.stratagraph.runtime.cache.CachePrefetcher;
-import io.stratagraph.runtime.cache.Slice;
+import io.stratagraph.protocol.stream.StreamMethods;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -20,235 +16,249 @@ import org.jspecify.annotations.Nullable;
  * Makes all changes to the entries of one {@link PartitionCache}: it records events as {@link Change}s, and merges those into the base
  * once no recent snapshot precedes them. Removing an entry is always safe. Performs no I/O.
  */
-final class CacheUpdater implements ChangeEvents.Listener {
-    static final int MAX_BASE_BYTES = 16 << 10;
-
+final class CacheUpdater {
     /** A fill of a long list cannot tell yet which changes lie past its end, so it keeps this many times the usual number. */
     private static final int FILL_CHANGE_FACTOR = 16;
 
-    /** A property with more than this fraction of a row's allowed changes is excluded, so that the other properties stay cached. */
-    private static final int HOT_PROPERTY_DIVISOR = 4;
+    /** A property or label with more than this fraction of the allowed changes is excluded, so that the others stay cached. */
+    private static final int HOT_SCOPE_DIVISOR = 2;
 
-    /** A row with an excluded property is removed after this time, since the property may have become quiet or been erased. */
+    /** An entry that was unchanged for this many retention periods merges at once, since few reads will want its old value. */
+    private static final int COLD_RETENTION_COUNT = 50;
+
+    /** An entry with an exclusion is removed after this time, since the scope may have become quiet or been erased. */
     private static final long EXCLUSION_LENGTH = Timestamps.fromMillis(10_000);
 
+    /** Every segment is rewritten within about this time, so that erased values leave memory. */
+    private static final long COMPACTION_PERIOD = Timestamps.fromMillis(600_000);
+
     /** An entry that has a committed change, or an exclusion, at {@code timestamp}. */
-    private record ChangedKey(byte[] key, long timestamp) {}
+    private record ChangedEntry(OpenEntry entry, long timestamp) {}
+
+    /** The entries that one pending transaction changes. */
+    private record PendingEntries(OpenEntry entry, @Nullable PendingEntries next) {}
 
     final PartitionCache cache;
+    final StreamMethods.ListLayout layout;
+    private final EntryTable table;
     private final CacheOptions options;
+    private final ChangeDecoder decoder;
+    private final EventBatch batch;
     private final long retention;
 
-    /** The cached keys of each pending transaction. One that changes no cached key has no object. */
-    private final Long2ObjectMap<List<byte[]>> pendingKeys = new Long2ObjectOpenHashMap<>();
+    /** A transaction that changes no cached key has no object. */
+    private final Long2ObjectMap<PendingEntries> pendingEntries = new Long2ObjectOpenHashMap<>();
 
-    private final Queue<ChangedKey> changedKeys = new ArrayDeque<>();
-    private final Queue<ChangedKey> excludedKeys = new ArrayDeque<>();
+    private final Queue<ChangedEntry> changedEntries = new ArrayDeque<>();
+    private final Queue<ChangedEntry> excludedEntries = new ArrayDeque<>();
+    private long lastCompactionTimestamp;
 
-    /** The filling entries by the id of their fill. The table has only an empty copy of each, whose eviction ends the fill. */
-    private final Long2ObjectMap<CacheEntry> fills = new Long2ObjectOpenHashMap<>();
-
-    private final CachePrefetcher prefetcher = new CachePrefetcher();
-    private final ChangeEvents.Listener prefetchListener;
-    private final ByteWriter readBuffer = new ByteWriter();
-    private final ByteWriter writeBuffer = new ByteWriter();
-
-    CacheUpdater(PartitionCache cache, CacheOptions options) {
+    /** The updaters of one loop share {@code batch}. */
+    CacheUpdater(PartitionCache cache, StreamMethods.ListLayout layout, CacheOptions options, EventBatch batch) {
         this.cache = cache;
+        this.layout = layout;
+        this.table = cache.table;
         this.options = options;
-        this.prefetchListener = (_, _, events, keyOffset, keyLength, _, _) ->
-                cache.prefetchEntry(prefetcher, events, keyOffset, keyLength);
+        this.decoder = new ChangeDecoder(cache.names, layout.orders());
+        this.batch = batch;
         this.retention = Timestamps.fromNanos(options.retention().toNanos());
     }
 
-    /** Applies {@code events} from {@code offset} on. A first pass overlaps the memory accesses for their keys. */
+    int getNameCount() {
+        return decoder.getPartitionNames().size();
+    }
+
+    /** Takes {@link StreamMethods.Events#names}, which must precede the events of their response. */
+    void setNames(List<String> names) {
+        decoder.setPartitionNames(names);
+        rankLabels();
+    }
+
+    int getOrderKey(int label) {
+        return decoder.getOrderKey(label);
+    }
+
+    /** Returns the token of a label that an entry is about to hold. */
+    int internLabel(String label) {
+        int token = cache.names.intern(label);
+        if (cache.getRank(token) == PartitionCache.NO_RANK
+                && decoder.getPartitionNames().contains(label)) {
+            rankLabels();
+        }
+        return token;
+    }
+
+    /** Applies {@code events} from {@code offset} on. */
     void applyEvents(byte[] events, int offset) {
-        ChangeEvents.readEvents(events, offset, prefetchListener);
-        prefetcher.loadEntries();
-        ChangeEvents.readEvents(events, offset, this);
-    }
-
-    @Override
-    public void onLocked(
-            long transactionId,
-            long minCommitTimestamp,
-            byte[] events,
-            int keyOffset,
-            int keyLength,
-            int mutationOffset,
-            int mutationLength) {
-        if (cache.mayContain(events, keyOffset, keyLength)) {
-            addChange(
-                    Arrays.copyOfRange(events, keyOffset, keyOffset + keyLength),
-                    transactionId,
-                    minCommitTimestamp,
-                    new Slice(events, mutationOffset, mutationLength));
-        }
-    }
-
-    @Override
-    public void onReleased(long transactionId, long commitTimestamp) {
-        List<byte[]> keys = pendingKeys.remove(transactionId);
-        if (keys == null) {
-            return;
-        }
-        for (byte[] key : keys) {
-            CacheEntry entry = findEntry(key);
-            if (entry != null) {
-                Long outcome = commitTimestamp == ChangeEvents.ABORTED ? null : commitTimestamp;
-                putAndScheduleMerge(key, entry.withOutcome(transactionId, outcome));
+        ByteReader reader = new ByteReader(events, offset, events.length - offset);
+        for (int count = batch.readItems(reader); count > 0; count = batch.readItems(reader)) {
+            // No entry appears while events are applied, so a key without a location needs no second look.
+            batch.locateEntries(table, count);
+            for (int index = 0; index < count; index++) {
+                if (batch.targets[index] == EventBatch.NO_TARGET) {
+                    releaseTransaction(batch.transactionIds[index], batch.timestamps[index]);
+                } else if (batch.probe.locations[index] != EntryIndex.NO_LOCATION) {
+                    addChange(events, index);
+                }
             }
         }
     }
 
-    /** Returns a view that is valid until the next call of any method. */
-    @Nullable
-    CacheEntry findEntry(byte[] key) {
-        CacheEntry entry = cache.peekEntry(Slice.of(key), readBuffer);
-        return entry != null && entry.state() == CacheEntry.State.FILLING ? fills.get(entry.baseTimestamp()) : entry;
-    }
-
-    /** Makes {@code key} collect the changes that are locked from now on. */
-    void beginFill(byte[] key, long fillId) {
-        CacheEntry entry = new CacheEntry(CacheEntry.State.FILLING, fillId, Slice.EMPTY, List.of());
-        fills.put(fillId, entry);
-        writeEntry(key, entry);
+    /**
+     * Replaces the entry of a key with one that collects the changes that are locked from now on.
+     *
+     * @param emptyLists the labels to collect; empty for a row
+     */
+    OpenEntry beginFill(int target, byte[] encodedId, byte[] emptyLists) {
+        OpenEntry entry = EntryTable.createEntry(target, encodedId, CacheEntry.ofValue(CacheEntry.FILLING, emptyLists));
+        table.putEntry(entry, entry.state);
+        return entry;
     }
 
     /**
-     * Makes the entry of the fill ready, unless it has been removed.
+     * Makes {@code entry} ready, unless it has been removed.
      *
-     * @param timestamp above the commit of every write to {@code key} that was locked before {@link #beginFill}
+     * @param timestamp above the commit of every write to its key that was locked before {@link #beginFill}
      * @param base the value at {@code timestamp}, or null if it is too large
      */
-    void finishFill(byte[] key, long fillId, long timestamp, @Nullable Slice base) {
-        CacheEntry entry = takeFill(key, fillId);
-        if (entry != null && (base == null || base.length() > MAX_BASE_BYTES)) {
-            putEntry(key, new CacheEntry(CacheEntry.State.OVERSIZED, 0, Slice.EMPTY, List.of()));
-        } else if (entry != null) {
-            CacheEntry ready = entry.withBase(timestamp, Objects.requireNonNull(base));
-            putAndScheduleMerge(key, ready.withoutChanges(change -> isPastEnd(key, ready, change)));
+    void finishFill(OpenEntry entry, long timestamp, byte @Nullable [] base) {
+        if (!entry.isOpen()) {
+            return;
         }
+        if (base == null || base.length > getMaxBytes(entry)) {
+            putEntry(entry, CacheEntry.ofValue(CacheEntry.OVERSIZED, Fields.EMPTY));
+            return;
+        }
+        putAndScheduleMerge(
+                entry,
+                entry.state.withBase(
+                        timestamp,
+                        base,
+                        change -> (change.isCommitted() && change.timestamp() <= timestamp) || isIgnored(base, change),
+                        options));
     }
 
-    void cancelFill(byte[] key, long fillId) {
-        if (takeFill(key, fillId) != null) {
-            cache.removeEntry(Slice.of(key));
+    void cancelFill(OpenEntry entry) {
+        if (entry.isOpen()) {
+            table.removeEntry(entry.tag);
         }
     }
 
     /** Returns whether an entry holds overwritten values, which {@link #mergeOldChanges} removes as the closed timestamp advances. */
     boolean hasUnmergedChanges() {
-        return !changedKeys.isEmpty() || !excludedKeys.isEmpty();
+        return !changedEntries.isEmpty() || !excludedEntries.isEmpty();
     }
 
     void mergeOldChanges() {
         long horizon = cache.getClosedTimestamp() - retention;
-        while (!changedKeys.isEmpty() && changedKeys.element().timestamp <= horizon) {
-            byte[] key = changedKeys.remove().key;
-            CacheEntry entry = findEntry(key);
-            CacheEntry merged = entry == null ? null : tryMerge(key, entry, horizon);
-            if (merged != null) {
-                putEntry(key, merged);
+        while (!changedEntries.isEmpty() && changedEntries.element().timestamp <= horizon) {
+            OpenEntry entry = changedEntries.remove().entry;
+            if (entry.isOpen()) {
+                putEntry(entry, entry.state.mergeChanges(horizon, options));
             }
         }
-        while (!excludedKeys.isEmpty() && excludedKeys.element().timestamp <= horizon - EXCLUSION_LENGTH) {
-            cache.removeEntry(Slice.of(excludedKeys.remove().key));
+        while (!excludedEntries.isEmpty() && excludedEntries.element().timestamp <= horizon - EXCLUSION_LENGTH) {
+            cancelFill(excludedEntries.remove().entry);
+        }
+        if (horizon - lastCompactionTimestamp > COMPACTION_PERIOD / (table.getSegmentCount() + 1)) {
+            lastCompactionTimestamp = horizon;
+            table.compactOldestSegment();
         }
     }
 
-    private void addChange(byte[] key, long transactionId, long minCommitTimestamp, Slice encodedMutation) {
-        CacheEntry entry = findEntry(key);
-        if (entry == null || entry.state() == CacheEntry.State.OVERSIZED) {
+    private void rankLabels() {
+        List<String> names = decoder.getPartitionNames();
+        int[] tokens = cache.names.findTokens(names);
+        int[] ranks = new int[Arrays.stream(tokens).max().orElse(0) + 1];
+        for (int index = 0; index < tokens.length; index++) {
+            ranks[tokens[index]] = ChangeEvents.computeRank(index + 1);
+        }
+        cache.setRanks(ranks);
+    }
+
+    private void addChange(byte[] events, int index) {
+        OpenEntry entry = table.findEntry(
+                batch.targets[index],
+                batch.probe.getTag(index),
+                events,
+                batch.idOffsets[index],
+                batch.idLengths[index]);
+        if (entry == null || entry.state.baseTimestamp() == CacheEntry.OVERSIZED) {
             return;
         }
-        if (encodedMutation.isEmpty()) {
-            cache.removeEntry(Slice.of(key));
+        if (batch.changeLengths[index] == 0) {
+            table.removeEntry(entry.tag);
             return;
         }
-        int scope = ChangeEvents.isRowKey(key)
-                        && ChangeEvents.MUTATION_CODEC.decode(encodedMutation.newReader())
-                                instanceof Mutation.SetProperty write
-                ? Change.computeScope(write.key())
-                : Change.WHOLE_ENTRY;
-        Change change = new Change(transactionId, minCommitTimestamp, false, scope, encodedMutation);
-        if (entry.isExcluded(scope) || isPastEnd(key, entry, change)) {
+        Change change = decoder.decodeChange(
+                batch.transactionIds[index],
+                batch.timestamps[index],
+                new ByteReader(events, batch.changeOffsets[index], batch.changeLengths[index]));
+        if (cache.names.isFull()) {
+            table.removeEntry(entry.tag);
+        } else if (!entry.state.isExcluded(change.scope()) && !isIgnored(entry.state.base(), change)) {
+            recordChange(entry, change);
+        }
+    }
+
+    private void recordChange(OpenEntry entry, Change change) {
+        CacheEntry state = entry.state.withPendingChange(change);
+        int maxScopeCount = Math.max(1, getMaxChangeCount(state) / HOT_SCOPE_DIVISOR);
+        if (state.changes().length > maxScopeCount) {
+            state = state.mergeChanges(cache.getClosedTimestamp(), options);
+        }
+        int scope = change.scope();
+        if (scope != Change.WHOLE_ENTRY && state.countChanges(scope) > maxScopeCount) {
+            excludedEntries.add(new ChangedEntry(entry, cache.getClosedTimestamp()));
+            state = state.withBase(state.baseTimestamp(), state.base(), other -> other.scope() == scope, options);
+            putEntry(entry, state.withPendingChange(Change.createExclusion(scope)));
             return;
         }
-        if (scope != Change.WHOLE_ENTRY
-                && entry.countChanges(scope) > options.maxChangeCount() / HOT_PROPERTY_DIVISOR) {
-            excludedKeys.add(new ChangedKey(key, cache.getClosedTimestamp()));
-            putEntry(
-                    key,
-                    entry.withoutChanges(other -> other.scope() == scope).withChange(Change.createExclusion(scope)));
-            return;
-        }
-        entry = entry.withChange(change);
-        if (entry.changes().size() > options.maxChangeCount()) {
-            entry = Objects.requireNonNullElse(tryMerge(key, entry, cache.getClosedTimestamp()), entry);
-        }
-        putEntry(key, entry);
-        List<byte[]> keys = pendingKeys.computeIfAbsent(transactionId, _ -> new ArrayList<>(2));
-        if (keys.isEmpty() || !Arrays.equals(keys.getLast(), key)) {
-            keys.add(key);
+        putEntry(entry, state);
+        PendingEntries others = pendingEntries.get(change.transactionId());
+        if (others == null || !others.entry.equals(entry)) {
+            pendingEntries.put(change.transactionId(), new PendingEntries(entry, others));
         }
     }
 
-    private static boolean isPastEnd(byte[] key, CacheEntry entry, Change change) {
-        if (entry.state() != CacheEntry.State.READY || ChangeEvents.isRowKey(key)) {
-            return false;
+    private void releaseTransaction(long transactionId, long commitTimestamp) {
+        for (PendingEntries link = pendingEntries.remove(transactionId); link != null; link = link.next) {
+            OpenEntry entry = link.entry;
+            if (!entry.isOpen()) {
+                continue;
+            }
+            CacheEntry state = commitTimestamp == ChangeEvents.ABORTED
+                    ? entry.state.withoutPendingChanges(transactionId)
+                    : entry.state.withCommit(transactionId, commitTimestamp, options);
+            boolean isCold = commitTimestamp - state.baseTimestamp() > COLD_RETENTION_COUNT * retention;
+            putAndScheduleMerge(entry, isCold ? state.mergeChanges(cache.getClosedTimestamp(), options) : state);
         }
-        CachedList list = CachedList.decode(entry.base());
-        return list.isTruncated() && list.isPastEnd(change.decodeMutation());
     }
 
-    /** Merges the changes through {@code horizon}, which must be closed, that no pending one can precede. Returns null without any. */
-    private @Nullable CacheEntry tryMerge(byte[] key, CacheEntry entry, long horizon) {
-        long timestamp = entry.findLastCommit(Math.min(horizon, entry.findFirstPending() - 1));
-        if (timestamp == 0 || entry.state() != CacheEntry.State.READY) {
-            return null;
+    private static boolean isIgnored(byte[] base, Change change) {
+        return change.changesEdge() && CachedLists.ignoresChange(base, change);
+    }
+
+    private int getMaxChangeCount(CacheEntry state) {
+        return options.maxChangeCount() * (state.isReady() ? 1 : FILL_CHANGE_FACTOR);
+    }
+
+    private static int getMaxBytes(OpenEntry entry) {
+        return entry.target == ChangeEvents.ROW ? CachedRow.MAX_BYTES : Fields.MAX_BYTES;
+    }
+
+    private void putAndScheduleMerge(OpenEntry entry, CacheEntry state) {
+        if (state.committedCount() > 0) {
+            changedEntries.add(new ChangedEntry(entry, state.findLastCommit()));
         }
-        List<Mutation> mutations = Objects.requireNonNull(entry.listMutations(timestamp, _ -> true, _ -> false));
-        return entry.withBase(
-                timestamp,
-                ChangeEvents.isRowKey(key)
-                        ? CachedRow.applyMutations(entry.base(), mutations)
-                        : CachedList.decode(entry.base())
-                                .applyMutations(mutations, options.longListLength())
-                                .encode());
+        putEntry(entry, state);
     }
 
-    private @Nullable CacheEntry takeFill(byte[] key, long fillId) {
-        CacheEntry entry = findEntry(key);
-        fills.remove(fillId);
-        return entry != null && entry.state() == CacheEntry.State.FILLING && entry.baseTimestamp() == fillId
-                ? entry
-                : null;
-    }
-
-    private void putAndScheduleMerge(byte[] key, CacheEntry entry) {
-        long lastCommit = entry.findLastCommit(Long.MAX_VALUE);
-        if (lastCommit != 0) {
-            changedKeys.add(new ChangedKey(key, lastCommit));
-        }
-        putEntry(key, entry);
-    }
-
-    private void putEntry(byte[] key, CacheEntry entry) {
-        boolean isFilling = entry.state() == CacheEntry.State.FILLING;
-        if (entry.changes().size() > options.maxChangeCount() * (isFilling ? FILL_CHANGE_FACTOR : 1)
-                || entry.base().length() > MAX_BASE_BYTES) {
-            cache.removeEntry(Slice.of(key));
-        } else if (isFilling) {
-            fills.put(entry.baseTimestamp(), entry);
+    private void putEntry(OpenEntry entry, CacheEntry state) {
+        if (state.changes().length > getMaxChangeCount(state) || state.base().length > getMaxBytes(entry)) {
+            table.removeEntry(entry.tag);
         } else {
-            writeEntry(key, entry);
+            table.putEntry(entry, state);
         }
-    }
-
-    private void writeEntry(byte[] key, CacheEntry entry) {
-        writeBuffer.truncate(0);
-        entry.writeTo(writeBuffer);
-        cache.putEntry(Slice.of(key), Slice.of(writeBuffer));
     }
 }

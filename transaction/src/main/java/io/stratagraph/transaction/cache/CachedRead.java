@@ -1,64 +1,55 @@
 package io.stratagraph.transaction.cache;
 
-import io.stratagraph.model.ElementId;
-import io.stratagraph.model.codec.ByteReader;
-import io.stratagraph.model.codec.ByteWriter;
-import io.stratagraph.runtime.cache.CachePrefetcher;
 import io.stratagraph.transaction.read.FrontierRead;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One read through the cache. Its misses go to storage at once. A key that would hit, but whose partition has yet to close the
- * timestamp, is looked up again after that partition's sync, so the read waits for no other partition.
+ * One read through the cache. Its misses go to storage at once. A key that has an entry, but whose partition has yet to close the
+ * timestamp, is evaluated after that partition's sync, so the read waits for no other partition.
  */
-final class CachedRead {
-    /** Further keys are read from storage, whose reads charge their results to the request's memory. */
-    private static final int MAX_RESULT_BYTES = 128 << 10;
-
+final class CachedRead implements Runnable {
     private static final int BYTES_PER_WORK_UNIT = 32;
 
     private final LaneReader lane;
     private final FrontierRead<?> read;
-    private final KeyLookup lookup;
-    private final long epoch;
-    private final ElementId[] ids;
+    private final BatchLookup.Query query;
 
-    /** The indexes of the keys for the second lookup, and their partitions; null without any. */
+    /** The indexes of the keys for the second run, and the partitions that they still wait for. */
     private @Nullable IntArrayList deferredIndexes;
 
-    private @Nullable Queue<PartitionCache> closingPartitions;
+    private List<PartitionCache> closingPartitions = List.of();
     private @Nullable IntArrayList missedIndexes;
-    private int resultBytes;
+    private int hitCount;
 
-    CachedRead(LaneReader lane, FrontierRead<?> read, KeyLookup lookup, long epoch) {
+    CachedRead(LaneReader lane, FrontierRead<?> read, BatchLookup.Query query) {
         this.lane = lane;
         this.read = read;
-        this.lookup = lookup;
-        this.epoch = epoch;
-        this.ids = read.getIds().toArray(new ElementId[0]);
+        this.query = query;
     }
 
     /** Looks up all keys at the first call, and the deferred ones at the second. */
-    void lookUpKeys() {
+    @Override
+    public void run() {
+        if (read.isDone()) {
+            return;
+        }
         IntArrayList indexes = deferredIndexes;
         deferredIndexes = null;
-        int startBytes = resultBytes;
-        int hitCount = 0;
-        int batchSize = CachePrefetcher.MAX_KEY_COUNT / lookup.getEntryCount();
+        missedIndexes = null;
+        hitCount = 0;
+        int startBytes = query.lookup().resultBytes;
         try {
             read.getContext().throwIfCancelled();
-            for (int count = 0; count < (indexes == null ? ids.length : indexes.size()); count++) {
-                if (indexes == null && ids.length > 1 && count % batchSize == 0) {
-                    prefetchEntries(count, Math.min(ids.length, count + batchSize));
-                }
-                hitCount += lookUpKey(indexes == null ? count : indexes.getInt(count), indexes == null) ? 1 : 0;
+            lookUpKeys(indexes);
+            read.getContext().recordWork(hitCount + (query.lookup().resultBytes - startBytes) / BYTES_PER_WORK_UNIT);
+            lane.countKeys(hitCount, missedIndexes == null ? 0 : missedIndexes.size());
+            if (missedIndexes != null) {
+                read.readFromStorage(missedIndexes.elements(), missedIndexes.size());
             }
-            read.getContext().recordWork(hitCount + (resultBytes - startBytes) / BYTES_PER_WORK_UNIT);
-            lane.cache.metrics.hits.increment(hitCount);
-            readMisses();
         } catch (RuntimeException e) {
             read.completeExceptionally(e);
             return;
@@ -70,75 +61,49 @@ final class CachedRead {
     }
 
     boolean isWaiting() {
-        while (closingPartitions != null && !closingPartitions.isEmpty()) {
-            if (closingPartitions.element().isClosing(read.getTimestamp())) {
-                return true;
-            }
-            closingPartitions.remove();
+        while (!closingPartitions.isEmpty() && !closingPartitions.getLast().isClosing(query.timestamp())) {
+            closingPartitions.removeLast();
         }
-        return false;
+        return !closingPartitions.isEmpty();
     }
 
-    private @Nullable PartitionCache findPartition(ElementId id) {
-        return lane.cache.streams.findCache(read.getSlots().getPartition(id.getSlot()));
-    }
-
-    private void prefetchEntries(int startIndex, int endIndex) {
-        for (int index = startIndex; index < endIndex; index++) {
-            PartitionCache partition = findPartition(ids[index]);
-            for (int entryIndex = 0; partition != null && entryIndex < lookup.getEntryCount(); entryIndex++) {
-                ByteWriter key = lookup.createKey(ids[index], entryIndex);
-                partition.prefetchEntry(lane.prefetcher, key.getBuffer(), 0, key.getSize());
+    private void lookUpKeys(@Nullable IntArrayList indexes) {
+        BatchLookup batch = lane.batch;
+        int keyCount = indexes == null ? query.ids().size() : indexes.size();
+        for (int start = 0; start < keyCount; start += BatchLookup.MAX_KEY_COUNT) {
+            int count = Math.min(BatchLookup.MAX_KEY_COUNT, keyCount - start);
+            for (int key = 0; key < count; key++) {
+                batch.keyIndexes[key] = indexes == null ? start + key : indexes.getInt(start + key);
+            }
+            batch.lookUpKeys(query, lane.cache.streams.getCaches(), count);
+            for (int key = 0; key < count; key++) {
+                Outcome outcome = batch.outcomes[key];
+                if (outcome == Outcome.HIT) {
+                    hitCount++;
+                } else if (outcome == Outcome.CLOSING && indexes == null) {
+                    deferKey(batch.keyIndexes[key], Objects.requireNonNull(batch.partitions[key]));
+                } else {
+                    addMiss(batch.keyIndexes[key], batch.partitions[key], outcome);
+                }
             }
         }
-        lane.prefetcher.loadEntries();
-    }
-
-    /** Returns whether the key has its value. */
-    private boolean lookUpKey(int index, boolean mayDefer) {
-        ElementId id = ids[index];
-        PartitionCache partition = findPartition(id);
-        Outcome outcome = partition == null ? Outcome.ABSENT : Outcome.UNUSABLE;
-        if (partition != null && partition.epoch == epoch && resultBytes < MAX_RESULT_BYTES) {
-            // In this order, a sync that ends meanwhile causes no miss, and the entry is read after its events are
-            // applied.
-            boolean isClosing = mayDefer && partition.isClosing(read.getTimestamp());
-            boolean isClosed = partition.getClosedTimestamp() >= read.getTimestamp();
-            ByteWriter result = lane.resultBuffer;
-            result.truncate(0);
-            outcome = lookup.writeResult(partition, id, read.getTimestamp(), result);
-            if (outcome == Outcome.HIT && isClosed) {
-                resultBytes += result.getSize();
-                read.getResults().readValue(index, new ByteReader(result.getBuffer(), 0, result.getSize()));
-                return true;
-            }
-            if (outcome == Outcome.HIT && isClosing) {
-                deferKey(index, partition);
-                return false;
-            }
-        }
-        lane.recordMiss(read.getOperation(), lookup, id, outcome == Outcome.HIT ? Outcome.UNUSABLE : outcome);
-        missedIndexes = missedIndexes == null ? new IntArrayList() : missedIndexes;
-        missedIndexes.add(index);
-        return false;
     }
 
     private void deferKey(int index, PartitionCache partition) {
-        if (deferredIndexes == null || closingPartitions == null) {
-            deferredIndexes = new IntArrayList(1);
-            closingPartitions = new ArrayDeque<>(1);
+        if (deferredIndexes == null) {
+            deferredIndexes = new IntArrayList(query.ids().size());
+            closingPartitions = new ArrayList<>(query.ids().size());
         }
         deferredIndexes.add(index);
         closingPartitions.add(partition);
     }
 
-    private void readMisses() {
-        IntArrayList indexes = missedIndexes;
-        missedIndexes = null;
-        if (indexes == null) {
-            return;
+    private void addMiss(int index, @Nullable PartitionCache partition, Outcome outcome) {
+        missedIndexes = missedIndexes == null ? new IntArrayList(4) : missedIndexes;
+        missedIndexes.add(index);
+        if (outcome == Outcome.ABSENT || outcome == Outcome.TOO_SHORT) {
+            boolean isFull = partition != null && partition.table.isFull();
+            lane.missQueue.recordMiss(read.getOperation(), query.lookup().target, query.ids(), index, outcome, isFull);
         }
-        lane.cache.metrics.misses.increment(indexes.size());
-        read.readFromStorage(indexes.elements(), indexes.size());
     }
 }

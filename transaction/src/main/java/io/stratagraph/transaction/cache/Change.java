@@ -1,58 +1,58 @@
 package io.stratagraph.transaction.cache;
 
-import io.stratagraph.model.codec.ByteReader;
-import io.stratagraph.model.codec.ByteWriter;
-import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.protocol.stream.ChangeEvents;
-import io.stratagraph.runtime.cache.Slice;
-import java.util.Comparator;
 
 /**
  * One mutation of a {@link CacheEntry} that is not merged into its base yet.
  *
  * @param timestamp the commit timestamp, or the lowest possible one unless {@code isCommitted}
- * @param scope lets a reader skip the write of a property that it does not use; see {@link #computeScope}
+ * @param operation that of {@link ChangeEvents}, or {@link #EXCLUSION}
+ * @param scope the token of the written property or of the edge's label, so that a reader of others can skip the change
+ * @param orderKey the token of the property by which the edge's label is sorted
+ * @param content the new row, the new field of the property, or the edge. It is empty for a drop and for the removal of a property
  */
-record Change(long transactionId, long timestamp, boolean isCommitted, int scope, Slice encodedMutation) {
-    /** The scope of every mutation but the write of one property. */
-    static final int WHOLE_ENTRY = 0;
+record Change(
+        long transactionId,
+        long timestamp,
+        boolean isCommitted,
+        int operation,
+        int scope,
+        int orderKey,
+        byte[] content) {
+    /** The scope of the creation and the drop of a vertex. */
+    static final int WHOLE_ENTRY = NameTable.NO_TOKEN;
 
-    /** A stable sort keeps the mutations of one transaction in their order. */
-    static final Comparator<Change> VERSION_ORDER =
-            Comparator.comparingLong(Change::timestamp).thenComparingLong(Change::transactionId);
-
-    static int computeScope(String propertyKey) {
-        return propertyKey.hashCode() << 1 | 1;
-    }
+    private static final int EXCLUSION = 0;
 
     /** Returns a change that is pending in every snapshot, and so keeps all reads of {@code scope} from its entry. */
     static Change createExclusion(int scope) {
-        return new Change(0, 0, false, scope, Slice.EMPTY);
+        return new Change(0, 0, false, EXCLUSION, scope, NameTable.NO_TOKEN, Fields.EMPTY);
     }
 
     boolean isExclusion() {
-        return encodedMutation.isEmpty();
+        return operation == EXCLUSION;
     }
 
-    static Change readFrom(ByteReader reader) {
-        return new Change(
-                reader.readLong(), reader.readLong(), reader.readBoolean(), reader.readInt(), Slice.read(reader));
+    boolean changesEdge() {
+        return operation == ChangeEvents.ADD_EDGE || operation == ChangeEvents.REMOVE_EDGE;
     }
 
-    void writeTo(ByteWriter writer) {
-        writer.writeLong(transactionId);
-        writer.writeLong(timestamp);
-        writer.writeBoolean(isCommitted);
-        writer.writeInt(scope);
-        writer.writeVarInt(encodedMutation.length());
-        encodedMutation.writeTo(writer);
+    /** Compares the versions of two committed changes. */
+    boolean precedes(Change other) {
+        return timestamp != other.timestamp ? timestamp < other.timestamp : transactionId < other.transactionId;
     }
 
     Change withCommit(long commitTimestamp) {
-        return new Change(transactionId, commitTimestamp, true, scope, encodedMutation);
+        return new Change(transactionId, commitTimestamp, true, operation, scope, orderKey, content);
     }
 
-    Mutation decodeMutation() {
-        return ChangeEvents.MUTATION_CODEC.decode(encodedMutation.newReader());
+    /** Returns the value that follows {@code value}, which it does not modify. */
+    byte[] applyTo(byte[] value, CacheOptions options) {
+        return switch (operation) {
+            case ChangeEvents.CREATE_VERTEX, ChangeEvents.DROP_VERTEX -> content;
+            case ChangeEvents.SET_PROPERTY -> CachedRow.setProperty(value, scope, content);
+            case ChangeEvents.ADD_EDGE, ChangeEvents.REMOVE_EDGE -> CachedLists.applyChange(value, this, options);
+            default -> throw new IllegalStateException("Cannot apply a change with operation=" + operation);
+        };
     }
 }

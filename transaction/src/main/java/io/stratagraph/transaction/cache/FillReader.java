@@ -1,89 +1,118 @@
 package io.stratagraph.transaction.cache;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.RecordSizes;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
-import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.runtime.Futures;
-import io.stratagraph.runtime.cache.Slice;
+import io.stratagraph.transaction.cache.CachedLists.Prefix;
 import io.stratagraph.transaction.read.Page;
 import io.stratagraph.transaction.read.Snapshot;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the bases of entries with the ordinary reads of a snapshot. A base is empty if the value is too large to cache. */
-record FillReader(Snapshot snapshot) {
+/** Reads the bases of entries of one partition with the ordinary reads of a snapshot. A base is empty if it is too large to cache. */
+record FillReader(Snapshot snapshot, CacheUpdater updater, CacheOptions options) {
     /** The estimate of a decoded record is at most about this many times its packed size. */
-    private static final int MAX_DECODED_BYTES = 32 * CacheUpdater.MAX_BASE_BYTES;
+    private static final int MAX_DECODED_BYTES = 32 * CachedRow.MAX_BYTES;
 
     /** Returns the bases of the first of {@code ids}. */
-    CompletableFuture<List<Optional<Slice>>> readRows(List<ElementId> ids) {
+    CompletableFuture<List<Optional<byte[]>>> readRows(List<ElementId> ids) {
         return snapshot.readLeadingVertices(ids, VertexQuery.WHOLE)
                 .thenApply(rows -> rows.stream()
                         .map(row -> row != null && RecordSizes.estimateVertexBytes(row) > MAX_DECODED_BYTES
-                                ? Optional.<Slice>empty()
-                                : Optional.of(CachedRow.encode(row)))
+                                ? Optional.<byte[]>empty()
+                                : Optional.of(CachedRow.encode(row, updater.cache.names)))
                         .toList());
     }
 
-    CompletableFuture<List<Optional<Slice>>> readLists(List<ElementId> ids, Fill.ListShape shape) {
-        String orderKey = snapshot.getSchema().edgeOrders().stream()
-                .filter(order -> order.label().equals(shape.label()))
-                .map(EdgeOrder::property)
-                .findFirst()
-                .orElse(null);
-        return snapshot.readEdges(ids, createQuery(shape, null, shape.maxLength()))
+    CompletableFuture<List<Optional<byte[]>>> readLists(List<ElementId> ids, List<Fill.ListShape> shapes) {
+        return Futures.collectAll(
+                        shapes.stream().map(shape -> readPrefixes(ids, shape)).toList())
+                .thenApply(prefixes -> IntStream.range(0, ids.size())
+                        .mapToObj(index -> Optional.of(encodeLists(shapes, prefixes, index)))
+                        .toList());
+    }
+
+    private byte[] encodeLists(List<Fill.ListShape> shapes, List<List<Prefix>> prefixes, int vertexIndex) {
+        ByteWriter writer = new ByteWriter(256);
+        for (int index = 0; index < shapes.size(); index++) {
+            Fill.ListShape shape = shapes.get(index);
+            Prefix prefix = prefixes.get(index).get(vertexIndex);
+            CachedLists.writeList(writer, shape, updater.getOrderKey(shape.label()), prefix, updater.cache.names);
+        }
+        return writer.toByteArray();
+    }
+
+    /** The order of a label that is migrating changes without an event, so its lists are not cached. */
+    private CompletableFuture<List<Prefix>> readPrefixes(List<ElementId> ids, Fill.ListShape shape) {
+        if (updater.layout.migratingLabels().contains(getName(shape.label()))) {
+            return CompletableFuture.completedFuture(Collections.nCopies(ids.size(), Prefix.UNCACHEABLE));
+        }
+        int maxLength = shape.isLong() ? options.longListLength() : options.shortListLength();
+        return snapshot.readEdges(ids, createQuery(shape, null, maxLength))
                 .thenCompose(pages -> Futures.collectAll(IntStream.range(0, ids.size())
                         .mapToObj(index -> collectEdges(pages.get(index))
                                 .thenCompose(edges -> edges.isEmpty()
-                                        ? CompletableFuture.completedFuture(Optional.<Slice>empty())
-                                        : completeList(ids.get(index), shape, orderKey, edges.get())))
+                                        ? CompletableFuture.completedFuture(Prefix.UNCACHEABLE)
+                                        : verifyOrder(ids.get(index), shape, edges.get(), maxLength)))
                         .toList()));
     }
 
-    /** An unordered read returns any edges, so a truncated list takes those with {@code orderKey} from an ordered read. */
-    private CompletableFuture<Optional<Slice>> completeList(
-            ElementId id, Fill.ListShape shape, @Nullable String orderKey, List<EdgeRecord> edges) {
-        boolean isTruncated = edges.size() >= shape.maxLength();
-        List<EdgeRecord> kept = new ArrayList<>(edges);
-        if (!isTruncated
-                || orderKey == null
-                || !kept.removeIf(edge -> edge.properties().containsKey(orderKey))) {
-            return CompletableFuture.completedFuture(
-                    Optional.of(CachedList.create(kept, shape.direction(), isTruncated, orderKey)
-                            .encode()));
+    /** Storage sorts the values of each type apart, so the rest of a truncated list may have higher values than its first edges. */
+    private CompletableFuture<Prefix> verifyOrder(
+            ElementId id, Fill.ListShape shape, List<EdgeRecord> edges, int maxLength) {
+        int orderKey = updater.getOrderKey(shape.label());
+        if (edges.size() < maxLength || orderKey == NameTable.NO_TOKEN) {
+            return CompletableFuture.completedFuture(new Prefix(edges, edges.size() >= maxLength, false));
         }
-        AdjacencyQuery query = createQuery(shape, new PropertyOrder(orderKey, true), edges.size() - kept.size());
-        return snapshot.readEdges(List.of(id), query)
+        String key = getName(orderKey);
+        List<EdgeKey> expected = edges.stream()
+                .filter(edge -> edge.properties().containsKey(key))
+                .map(EdgeRecord::key)
+                .toList();
+        return snapshot.readEdges(
+                        List.of(id), createQuery(shape, new PropertyOrder(key, true), Math.max(1, expected.size())))
                 .thenCompose(pages -> collectEdges(pages.getFirst()))
-                .thenApply(ordered -> ordered.map(first -> {
-                    kept.addAll(first);
-                    return CachedList.create(kept, shape.direction(), true, orderKey)
-                            .encode();
-                }));
+                .thenApply(ordered -> new Prefix(
+                        edges,
+                        true,
+                        ordered.isPresent()
+                                && expected.equals(ordered.get().stream()
+                                        .map(EdgeRecord::key)
+                                        .toList())));
     }
 
-    private static AdjacencyQuery createQuery(Fill.ListShape shape, @Nullable PropertyOrder order, int limit) {
+    private String getName(int token) {
+        return updater.cache.names.getName(token);
+    }
+
+    private AdjacencyQuery createQuery(Fill.ListShape shape, @Nullable PropertyOrder order, int limit) {
         return new AdjacencyQuery(
                 shape.direction(),
-                List.of(shape.label()),
+                List.of(getName(shape.label())),
                 null,
                 List.of(),
                 order,
                 limit,
                 AdjacencyQuery.Output.EDGES,
-                null);
+                order == null ? null : List.of());
     }
 
     /** Returns the edges of all pages, or nothing if they are too large. */
     private static CompletableFuture<Optional<List<EdgeRecord>>> collectEdges(Page<EdgeRecord> firstPage) {
+        if (!firstPage.hasNext()) {
+            return CompletableFuture.completedFuture(Optional.of(firstPage.items()));
+        }
         List<EdgeRecord> edges = new ArrayList<>();
         return firstPage
                 .visitPages(page -> {

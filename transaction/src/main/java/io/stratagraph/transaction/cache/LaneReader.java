@@ -1,12 +1,9 @@
 package io.stratagraph.transaction.cache;
 
-import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.runtime.EventLoop;
-import io.stratagraph.runtime.cache.CachePrefetcher;
-import io.stratagraph.runtime.cache.FrequencySketch;
 import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.transaction.read.CachedReads;
 import io.stratagraph.transaction.read.FrontierRead;
@@ -15,44 +12,44 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
-/** One lane's access to the {@link FrontCache}. It passes timestamps and repeated misses to the cache's loop. */
+/** One lane's access to the {@link FrontCache}. It passes timestamps to the cache's loop, and resumes the reads that wait for them. */
 final class LaneReader implements CachedReads {
+    static final int MAX_LABEL_COUNT = 16;
+
     /** A larger read would occupy the lane without yielding, and its keys are mostly cold. */
     private static final int MAX_KEY_COUNT = 2_048;
 
-    private static final int MAX_LABEL_COUNT = 16;
+    /** Bounds the stack of a chain of hits, each of which starts the next read when it completes. */
+    private static final int MAX_NESTED_READ_COUNT = 16;
 
-    /** A key is added on its second recent miss, so a scan of cold vertices reads each only once. */
-    private static final int MIN_ADMITTED_MISS_COUNT = 2;
-
-    private static final int CAPACITY_PER_SKETCH_BYTE = 256;
-
-    /** Every so many reads complete in a task of their own, so a chain of hits neither fills the stack nor holds the loop. */
-    private static final int MAX_INLINE_READ_COUNT = 32;
-
-    private record Miss(ReadOperation operation, ElementId vertex, Outcome outcome) {}
+    /** Every so many reads complete in a task of their own, so that a loop over hits does not hold the lane. */
+    private static final int MAX_INLINE_READ_COUNT = 256;
 
     final FrontCache cache;
-    final EventLoop loop;
-    final ByteWriter resultBuffer = new ByteWriter();
-    final CachePrefetcher prefetcher = new CachePrefetcher();
+    final BatchLookup batch;
+    final MissQueue missQueue;
+    private final EventLoop loop;
     private final ClusterView view;
-    private final ByteWriter keyBuffer = new ByteWriter();
-    private final ByteWriter entryBuffer = new ByteWriter();
-    private final FrequencySketch missCounts;
+    private final ByteWriter resultBuffer = new ByteWriter();
     private final AtomicBoolean isSignaled = new AtomicBoolean();
-    private List<CachedRead> waitingReads = new ArrayList<>();
-    private List<Miss> misses = new ArrayList<>();
+    private final List<CachedRead> waitingReads = new ArrayList<>();
     private volatile boolean hasWaitingReads;
     private long requestedEpoch;
     private long requestedTimestamp;
-    private int inlineReadCount;
+    private int readCount;
+    private int nestedReadCount;
+
+    /** The counts that the shared counters lack. */
+    private int hitCount;
+
+    private int missCount;
 
     LaneReader(FrontCache cache, EventLoop loop, ClusterView view) {
         this.cache = cache;
         this.loop = loop;
         this.view = view;
-        this.missCounts = new FrequencySketch(cache.options.capacityBytes() / CAPACITY_PER_SKETCH_BYTE);
+        this.batch = new BatchLookup(cache.options);
+        this.missQueue = new MissQueue(cache, loop);
     }
 
     @Override
@@ -60,25 +57,43 @@ final class LaneReader implements CachedReads {
         KeyLookup lookup =
                 read.getIds().size() > MAX_KEY_COUNT || read.getContext().getWorkClass() == WorkClass.BACKGROUND
                         ? null
-                        : tryCreateLookup(read.getOperation());
+                        : tryCreateLookup(read);
         if (lookup == null) {
             read.readAllFromStorage();
             return;
         }
-        long epoch = view.getEpoch(read.getTimestamp());
-        requestSync(epoch, read.getTimestamp());
-        CachedRead result = new CachedRead(this, read, lookup, epoch);
-        if (++inlineReadCount % MAX_INLINE_READ_COUNT == 0) {
-            loop.execute(WorkClass.SHORT_READ, result::lookUpKeys);
-        } else {
-            result.lookUpKeys();
+        long timestamp = read.getTimestamp();
+        long epoch = view.getEpoch(timestamp);
+        requestSync(epoch, timestamp);
+        CachedRead cachedRead = new CachedRead(
+                this, read, new BatchLookup.Query(lookup, read.getIds(), read.getSlots(), epoch, timestamp));
+        if (++readCount % MAX_INLINE_READ_COUNT == 0 || nestedReadCount >= MAX_NESTED_READ_COUNT) {
+            loop.execute(WorkClass.SHORT_READ, cachedRead);
+            return;
         }
+        nestedReadCount++;
+        try {
+            cachedRead.run();
+        } finally {
+            nestedReadCount--;
+        }
+    }
+
+    void countKeys(int newHitCount, int newMissCount) {
+        if (hitCount + missCount == 0 && newHitCount + newMissCount > 0) {
+            loop.runBeforeFlush(this::publishCounts);
+        }
+        hitCount += newHitCount;
+        missCount += newMissCount;
+        missQueue.recordLookups(newHitCount + newMissCount);
     }
 
     /** Resumes {@code read} once none of its partitions is closing. */
     void waitForPartitions(CachedRead read) {
         waitingReads.add(read);
-        hasWaitingReads = true;
+        if (!hasWaitingReads) {
+            hasWaitingReads = true;
+        }
         // The cache's loop may have made its progress before it could see the flag.
         if (!read.isWaiting()) {
             signalProgress();
@@ -92,26 +107,16 @@ final class LaneReader implements CachedReads {
         }
     }
 
-    void recordMiss(ReadOperation operation, KeyLookup lookup, ElementId vertex, Outcome outcome) {
-        if (outcome == Outcome.UNUSABLE
-                || missCounts.incrementCount(vertex.getHash() + lookup.hashEntries()) < MIN_ADMITTED_MISS_COUNT) {
-            return;
+    private @Nullable KeyLookup tryCreateLookup(FrontierRead<?> read) {
+        NameTable names = cache.streams.getNames();
+        if (read.getOperation() instanceof ReadOperation.Vertices rows) {
+            return new RowLookup(rows.query(), names, read.getResults(), resultBuffer);
         }
-        if (misses.isEmpty()) {
-            loop.runBeforeFlush(this::reportMisses);
-        }
-        misses.add(new Miss(operation, vertex, outcome));
-    }
-
-    private @Nullable KeyLookup tryCreateLookup(ReadOperation operation) {
-        if (operation instanceof ReadOperation.Vertices read) {
-            return new RowLookup(read.query(), keyBuffer, entryBuffer);
-        }
-        return operation instanceof ReadOperation.Adjacency read
-                        && read.cursor() == null
-                        && !read.query().labels().isEmpty()
-                        && read.query().labels().size() <= MAX_LABEL_COUNT
-                ? new ListLookup(read.query(), cache.options.longListLength(), keyBuffer, entryBuffer)
+        return read.getOperation() instanceof ReadOperation.Adjacency lists
+                        && lists.cursor() == null
+                        && !lists.query().labels().isEmpty()
+                        && lists.query().labels().size() <= MAX_LABEL_COUNT
+                ? new ListLookup(lists.query(), names, cache.options, read.getIds(), read.getResults(), resultBuffer)
                 : null;
     }
 
@@ -123,24 +128,26 @@ final class LaneReader implements CachedReads {
         }
     }
 
-    private void reportMisses() {
-        List<Miss> reported = misses;
-        misses = new ArrayList<>();
-        cache.loop.execute(
-                () -> reported.forEach(miss -> cache.filler.requestFill(miss.operation, miss.vertex, miss.outcome)));
+    private void publishCounts() {
+        cache.metrics.hits.increment(hitCount);
+        cache.metrics.misses.increment(missCount);
+        hitCount = 0;
+        missCount = 0;
+        batch.clearPartitions();
     }
 
     private void resumeReads() {
         isSignaled.set(false);
-        List<CachedRead> reads = waitingReads;
-        waitingReads = new ArrayList<>();
-        for (CachedRead read : reads) {
+        int waitingCount = 0;
+        for (int index = 0; index < waitingReads.size(); index++) {
+            CachedRead read = waitingReads.get(index);
             if (read.isWaiting()) {
-                waitingReads.add(read);
+                waitingReads.set(waitingCount++, read);
             } else {
-                loop.execute(WorkClass.SHORT_READ, read::lookUpKeys);
+                loop.execute(WorkClass.SHORT_READ, read);
             }
         }
-        hasWaitingReads = !waitingReads.isEmpty();
+        waitingReads.subList(waitingCount, waitingReads.size()).clear();
+        hasWaitingReads = waitingCount > 0;
     }
 }

@@ -1,168 +1,162 @@
 package io.stratagraph.transaction.cache;
 
 import io.stratagraph.model.ElementId;
-import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.IdList;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.graph.EdgeRecord;
-import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.EdgeRanges;
-import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.protocol.stream.ChangeEvents;
-import io.stratagraph.runtime.cache.Slice;
+import io.stratagraph.transaction.read.ResultColumn;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Evaluates an {@link AdjacencyQuery} that names its labels on {@link CachedList}s. A truncated list suffices if the query reaches its
- * limit in it, or if a filter rejects every value of the order key that follows.
+ * Evaluates an {@link AdjacencyQuery} that names its labels on {@link CachedLists}. A truncated list suffices if the query reaches its
+ * limit in it, or if it is sorted and a filter rejects every value that follows.
  */
-final class ListLookup implements KeyLookup {
-    /** A matching edge of an ordered query that the order of the lists does not serve. */
-    private record Candidate(EdgeRecord record, List<String> keys, Slice edge) {}
+final class ListLookup extends KeyLookup {
+    /** A matching edge of an ordered query that the order of one list does not serve. */
+    private record Candidate(EdgeRecord record, int label, int edge) {}
 
     private final AdjacencyQuery query;
-    private final int longListLength;
-    private final ByteWriter keyBuffer;
-    private final ByteWriter entryBuffer;
-    private final Slice[] labels;
-    private final int[] labelRanks;
-    private final int[] filterKeyIndexes;
-    private final @Nullable Slice neighbor;
+    private final CacheOptions options;
+    private final IdList vertices;
+    private final int[] labels;
+    private final int[] filterKeys;
+    private final int sortKey;
+    private final byte @Nullable [] neighbor;
+    private final boolean selectsAllEdges;
+    private final PageWriter page;
 
-    ListLookup(AdjacencyQuery query, int longListLength, ByteWriter keyBuffer, ByteWriter entryBuffer) {
+    /** The lists of the current vertex that have one of the labels and are not empty. */
+    private final int[] lists;
+
+    ListLookup(
+            AdjacencyQuery query,
+            NameTable names,
+            CacheOptions options,
+            IdList vertices,
+            ResultColumn<?> results,
+            ByteWriter output) {
+        super(ChangeEvents.getTarget(query.direction()), names, results, output);
         this.query = query;
-        this.longListLength = longListLength;
-        this.keyBuffer = keyBuffer;
-        this.entryBuffer = entryBuffer;
-        this.labels = new Slice[query.labels().size()];
-        for (int index = 0; index < labels.length; index++) {
-            labels[index] = CachedRow.encodeName(query.labels().get(index));
-        }
-        this.labelRanks = new int[labels.length];
-        this.filterKeyIndexes = new int[query.filters().size()];
-        this.neighbor = query.neighbor() == null ? null : Slice.of(ElementId.CODEC.toBytes(query.neighbor()));
+        this.options = options;
+        this.vertices = vertices;
+        this.labels = findTokens(query.labels());
+        this.filterKeys = findKeyTokens(query.filters());
+        this.sortKey = query.order() == null
+                ? NameTable.NO_TOKEN
+                : findToken(query.order().key());
+        this.neighbor = query.neighbor() == null ? null : ElementId.CODEC.toBytes(query.neighbor());
+        this.selectsAllEdges = filterKeys.length == 0 && query.order() == null && neighbor == null;
+        this.page = new PageWriter(query, this, vertices, results);
+        this.lists = new int[labels.length];
     }
 
     @Override
-    public Outcome writeResult(PartitionCache partition, ElementId id, long timestamp, ByteWriter output) {
-        PageWriter page = new PageWriter(query, id, output);
-        List<Candidate> candidates = query.order() == null ? List.of() : new ArrayList<>();
-        for (int index = 0; index < labels.length; index++) {
-            labelRanks[index] =
-                    labels.length == 1 ? 0 : partition.getRank(query.labels().get(index));
-        }
-        for (int count = 0; count < labels.length && !page.isFull(); count++) {
-            int labelIndex = takeFirstLabel();
-            CacheEntry entry = partition.readEntry(Slice.of(createKey(id, labelIndex)), entryBuffer);
-            if (entry != null
-                    && entry.servesSnapshot(timestamp)
-                    && entry.changes().isEmpty()
-                    && CachedList.isEmpty(entry.base())) {
-                continue;
-            }
-            CachedList list = entry == null ? null : readList(entry, timestamp);
-            if (list == null) {
-                return entry == null ? Outcome.ABSENT : Outcome.UNUSABLE;
-            }
-            if (!scanList(list, id, query.labels().get(labelIndex), page, candidates)) {
-                return list.isShort(longListLength) ? Outcome.TOO_SHORT : Outcome.UNUSABLE;
+    Outcome evaluateValue(PartitionCache partition, byte[] array, int start, int end, int index) {
+        int labelCount = 0;
+        int listCount = 0;
+        for (int list = start; list < end; list = Fields.getEnd(array, list)) {
+            if (NameTable.containsToken(labels, Fields.getToken(array, list))) {
+                labelCount++;
+                lists[listCount] = list;
+                listCount += CachedLists.isEmpty(array, list) ? 0 : 1;
             }
         }
-        if (query.order() != null) {
-            candidates.sort(
-                    Comparator.comparing(Candidate::record, query.order().createEdgeComparator()));
-            candidates.stream()
-                    .limit(query.limit())
-                    .forEach(edge -> page.addEdge(edge.record.key().label(), edge.keys, edge.edge));
+        if (labelCount < labels.length) {
+            return Outcome.ABSENT;
+        }
+        PropertyOrder order = query.order();
+        if (listCount > 1 && order == null && !trySortLists(partition, array, listCount)) {
+            return Outcome.UNUSABLE;
+        }
+        List<Candidate> candidates = order == null || listCount == 0 || (listCount == 1 && isInOrder(array, lists[0]))
+                ? null
+                : new ArrayList<>();
+        page.beginPage(index);
+        for (int count = 0; count < listCount && !page.isFull(); count++) {
+            if (!scanList(array, lists[count], index, candidates)) {
+                page.discardPage();
+                return CachedLists.isShort(array, lists[count], options) ? Outcome.TOO_SHORT : Outcome.UNUSABLE;
+            }
+        }
+        if (order != null && candidates != null) {
+            candidates.sort(Comparator.comparing(Candidate::record, order.createEdgeComparator()));
+            candidates.stream().limit(query.limit()).forEach(first -> page.addEdge(first.label, array, first.edge));
         }
         page.endPage();
         return Outcome.HIT;
     }
 
     @Override
-    public int getEntryCount() {
-        return labels.length;
+    public boolean test(Change change) {
+        return NameTable.containsToken(labels, change.scope())
+                && (change.isExclusion()
+                        || (findFailedFilter(change.content(), 0) < 0 && hasNeighborAndSortKey(change.content(), 0)));
     }
 
-    @Override
-    public ByteWriter createKey(ElementId id, int entryIndex) {
-        keyBuffer.truncate(0);
-        ChangeEvents.writeListKeyPrefix(keyBuffer, id, query.direction());
-        CachedRow.writeSlice(keyBuffer, labels[entryIndex]);
-        return keyBuffer;
-    }
-
-    @Override
-    public int hashEntries() {
-        return 2 * query.labels().hashCode() + query.direction().ordinal();
-    }
-
-    /** Returns the index of the remaining label that the partition stores first. */
-    private int takeFirstLabel() {
-        int first = 0;
-        for (int index = 1; index < labelRanks.length; index++) {
-            first = labelRanks[index] < labelRanks[first] ? index : first;
+    /** Puts {@code lists} into the order in which the partition stores them. Returns false if that is unknown. */
+    private boolean trySortLists(PartitionCache partition, byte[] array, int listCount) {
+        for (int sortedCount = 0; sortedCount < listCount; sortedCount++) {
+            int list = lists[sortedCount];
+            int rank = partition.getRank(Fields.getToken(array, list));
+            if (rank == PartitionCache.NO_RANK) {
+                return false;
+            }
+            int index = sortedCount;
+            for (; index > 0 && partition.getRank(Fields.getToken(array, lists[index - 1])) > rank; index--) {
+                lists[index] = lists[index - 1];
+            }
+            lists[index] = list;
         }
-        labelRanks[first] = Integer.MAX_VALUE;
-        return first;
+        return true;
     }
 
-    private @Nullable CachedList readList(CacheEntry entry, long timestamp) {
-        if (!entry.servesSnapshot(timestamp)) {
-            return null;
-        }
-        CachedList list = CachedList.decode(entry.base());
-        if (entry.changes().isEmpty()) {
-            return list;
-        }
-        List<Mutation> mutations = entry.listMutations(
-                timestamp, _ -> true, change -> query.matches(CachedList.getEdge(change.decodeMutation())));
-        return mutations == null ? null : list.applyMutations(mutations, Integer.MAX_VALUE);
-    }
-
-    /** Adds the matches to {@code page}, or to {@code candidates} if they must be sorted. Returns false if it may have missed one. */
-    private boolean scanList(CachedList list, ElementId id, String label, PageWriter page, List<Candidate> candidates) {
+    private boolean isInOrder(byte[] array, int list) {
         PropertyOrder order = query.order();
-        boolean isInOrder = order == null || (order.descending() && order.key().equals(list.orderKey()));
-        int sortKeyIndex = order == null ? -1 : list.keys().indexOf(order.key());
-        for (int index = 0; index < filterKeyIndexes.length; index++) {
-            filterKeyIndexes[index] =
-                    list.keys().indexOf(query.filters().get(index).key());
+        return order == null || (order.descending() && CachedLists.isSorted(array, list, sortKey));
+    }
+
+    /** Adds the matches to {@code candidates}, or to the page if that is null. Returns false if it may have missed one. */
+    private boolean scanList(byte[] array, int list, int index, @Nullable List<Candidate> candidates) {
+        int label = Fields.getToken(array, list);
+        int end = Fields.getEnd(array, list);
+        if (selectsAllEdges) {
+            page.addEdges(label, array, CachedLists.getFirstEdge(list), end);
+            return page.isFull() || !CachedLists.isTruncated(array, list);
         }
-        int matchCount = 0;
-        for (ByteReader edges = list.edges().newReader(); edges.hasRemaining(); ) {
-            Slice edge = Slice.read(edges);
-            int failedIndex = findFailedFilter(edge);
-            if (failedIndex >= 0 && rejectsRemainder(list, edge, failedIndex)) {
+        int remainingCount = isInOrder(array, list) ? query.limit() : Integer.MAX_VALUE;
+        for (int edge = CachedLists.getFirstEdge(list); edge < end; edge = Fields.getEnd(array, edge)) {
+            int failedIndex = findFailedFilter(array, edge);
+            if (failedIndex >= 0 && rejectsRemainder(array, list, edge, failedIndex)) {
                 return true;
             }
-            if (failedIndex >= 0
-                    || !hasNeighbor(edge)
-                    || (order != null && CachedList.findProperty(edge, sortKeyIndex) == null)) {
+            if (failedIndex >= 0 || !hasNeighborAndSortKey(array, edge)) {
                 continue;
             }
-            if (order == null || (isInOrder && labels.length == 1)) {
-                page.addEdge(label, list.keys(), edge);
+            if (candidates == null) {
+                page.addEdge(label, array, edge);
             } else {
-                // The next list overwrites the entry's buffer.
-                Slice copy = Slice.of(edge.toByteArray());
-                EdgeRecord record = CachedList.decodeEdge(list.keys(), copy, id, query.direction(), label);
-                candidates.add(new Candidate(record, list.keys(), copy));
+                EdgeRecord record = CachedEdge.decodeEdge(
+                        array, edge, vertices.get(index), query.direction(), names.getName(label), names);
+                candidates.add(new Candidate(record, label, edge));
             }
-            if (page.isFull() || (isInOrder && ++matchCount >= query.limit())) {
+            if (page.isFull() || --remainingCount == 0) {
                 return true;
             }
         }
-        return !list.isTruncated();
+        return !CachedLists.isTruncated(array, list);
     }
 
-    private int findFailedFilter(Slice edge) {
-        for (int index = 0; index < filterKeyIndexes.length; index++) {
-            Object value = CachedList.findProperty(edge, filterKeyIndexes[index]);
+    private int findFailedFilter(byte[] array, int edge) {
+        for (int index = 0; index < filterKeys.length; index++) {
+            Object value = CachedEdge.findProperty(array, edge, filterKeys[index]);
             if (value == null || !query.filters().get(index).testValue(value)) {
                 return index;
             }
@@ -170,18 +164,26 @@ final class ListLookup implements KeyLookup {
         return -1;
     }
 
-    private boolean rejectsRemainder(CachedList list, Slice edge, int filterIndex) {
-        PropertyFilter filter = query.filters().get(filterIndex);
-        Object value = filter.key().equals(list.orderKey())
-                ? CachedList.findProperty(edge, filterKeyIndexes[filterIndex])
-                : null;
-        return value != null && EdgeRanges.rejectsAllThrough(filter, value);
+    private boolean rejectsRemainder(byte[] array, int list, int edge, int filterIndex) {
+        int key = filterKeys[filterIndex];
+        Object value = CachedLists.isSorted(array, list, key) ? CachedEdge.findProperty(array, edge, key) : null;
+        return value != null && EdgeRanges.rejectsAllThrough(query.filters().get(filterIndex), value);
     }
 
     /** The encoding of ids is prefix-free. */
-    private boolean hasNeighbor(Slice edge) {
-        return neighbor == null
-                || (edge.length() >= neighbor.length()
-                        && Slice.compare(new Slice(edge.array(), edge.offset(), neighbor.length()), neighbor) == 0);
+    private boolean hasNeighborAndSortKey(byte[] array, int edge) {
+        int start = CachedEdge.getIdsOffset(edge);
+        int properties = CachedEdge.getPropertiesOffset(array, edge);
+        return (neighbor == null
+                        || Arrays.equals(
+                                array,
+                                start,
+                                Math.min(properties, start + neighbor.length),
+                                neighbor,
+                                0,
+                                neighbor.length))
+                && (sortKey == NameTable.NO_TOKEN
+                        || Fields.findField(array, properties, Fields.getEnd(array, edge), sortKey)
+                                != Fields.NOT_FOUND);
     }
 }

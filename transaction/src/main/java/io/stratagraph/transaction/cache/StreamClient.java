@@ -2,7 +2,6 @@ package io.stratagraph.transaction.cache;
 
 import io.stratagraph.model.SlotRange;
 import io.stratagraph.model.Slots;
-import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.PartitionRouter;
@@ -12,8 +11,8 @@ import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,10 +48,12 @@ final class StreamClient {
     /** The subscriptions for the next frame to each node. */
     private final Map<String, List<Subscription>> queues = new HashMap<>();
 
-    /** Never changed after it is assigned, so the lanes read it without a lock. */
-    private volatile Int2ObjectMap<PartitionCache> caches = new Int2ObjectOpenHashMap<>();
+    private final EventBatch eventBatch = new EventBatch();
 
-    private List<EdgeOrder> edgeOrders = List.of();
+    /** Indexed by partition. Never changed after it is assigned, so the lanes read it without a lock. */
+    private volatile @Nullable PartitionCache[] caches = new PartitionCache[0];
+
+    private volatile NameTable names = new NameTable();
     private long epoch = Long.MIN_VALUE;
 
     /** The highest requested timestamp of {@code epoch}, or 0 before the first. */
@@ -77,13 +78,20 @@ final class StreamClient {
 
     /** Thread-safe. */
     @Nullable
-    PartitionCache findCache(int partition) {
-        return caches.get(partition);
+    PartitionCache[] getCaches() {
+        return caches;
+    }
+
+    /** Thread-safe. */
+    NameTable getNames() {
+        return names;
     }
 
     /** Thread-safe. */
     long getUsedBytes() {
-        return caches.values().stream().mapToLong(PartitionCache::getUsedBytes).sum();
+        return Arrays.stream(caches)
+                .mapToLong(cache -> cache == null ? 0 : cache.table.getEntryBytes())
+                .sum();
     }
 
     long getTimestamp() {
@@ -116,7 +124,10 @@ final class StreamClient {
             SlotRange slots = map.slots().getRange(partition);
             long capacityBytes = options.capacityBytes() * (slots.end() - slots.start()) / Slots.SLOT_COUNT;
             subscription = new Subscription(
-                    partition, slots, () -> new CacheUpdater(new PartitionCache(loop, epoch, capacityBytes), options));
+                    partition,
+                    slots,
+                    layout -> new CacheUpdater(
+                            new PartitionCache(epoch, names, capacityBytes), layout, options, eventBatch));
             subscription.lastSuccessNanos = loop.getNanos();
             subscriptions.put(partition, subscription);
             enqueueSync(subscription);
@@ -126,6 +137,10 @@ final class StreamClient {
 
     /** Merges old changes, and repeats failed syncs. Returns whether merging needs a later timestamp. */
     boolean tick() {
+        if (names.isFull()) {
+            List.copyOf(subscriptions.values()).forEach(this::unsubscribe);
+            names = new NameTable();
+        }
         boolean hasUnmergedChanges = false;
         long nowNanos = loop.getNanos();
         for (Subscription subscription : List.copyOf(subscriptions.values())) {
@@ -146,12 +161,9 @@ final class StreamClient {
         return hasUnmergedChanges;
     }
 
-    /** A list that is cached in an earlier edge order is still right, but a limit would select other edges than in storage. */
     private void followMap(ClusterMap map) {
-        boolean hasOtherOrders = !map.schema().edgeOrders().equals(edgeOrders);
-        edgeOrders = map.schema().edgeOrders();
         for (Subscription subscription : List.copyOf(subscriptions.values())) {
-            if (hasOtherOrders || !map.slots().isServing(subscription.partition)) {
+            if (!map.slots().isServing(subscription.partition)) {
                 unsubscribe(subscription);
             }
         }
@@ -245,7 +257,7 @@ final class StreamClient {
                 router.reportSuccess(subscription.partition, nodeName);
                 metrics.streamBytes.increment(events.events().length);
                 CacheUpdater updater = subscription.findUpdater();
-                if (updater != null && !updater.cache.equals(findCache(subscription.partition))) {
+                if (updater != null && !isPublished(subscription.partition, updater.cache)) {
                     metrics.restarts.increment();
                     publishCache(subscription.partition, updater.cache);
                 }
@@ -254,13 +266,13 @@ final class StreamClient {
         }
     }
 
+    private boolean isPublished(int partition, PartitionCache cache) {
+        return partition < caches.length && cache.equals(caches[partition]);
+    }
+
     private void publishCache(int partition, @Nullable PartitionCache cache) {
-        Int2ObjectMap<PartitionCache> copy = new Int2ObjectOpenHashMap<>(caches);
-        if (cache == null) {
-            copy.remove(partition);
-        } else {
-            copy.put(partition, cache);
-        }
+        @Nullable PartitionCache[] copy = Arrays.copyOf(caches, Math.max(caches.length, partition + 1));
+        copy[partition] = cache;
         caches = copy;
     }
 }

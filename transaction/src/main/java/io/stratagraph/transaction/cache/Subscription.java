@@ -2,14 +2,15 @@ package io.stratagraph.transaction.cache;
 
 import io.stratagraph.model.SlotRange;
 import io.stratagraph.protocol.stream.StreamMethods;
-import java.util.function.Supplier;
+import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The position of a front server in the change stream of one partition, within one recovery epoch. Performs no I/O. */
 final class Subscription {
     final int partition;
     final SlotRange slots;
-    private final Supplier<CacheUpdater> updaterFactory;
+    private final Function<StreamMethods.ListLayout, CacheUpdater> updaterFactory;
 
     /** Null until the first response, and after {@link #discardCache}. */
     private @Nullable CacheUpdater updater;
@@ -34,7 +35,7 @@ final class Subscription {
     boolean isQueued;
     boolean isFailing;
 
-    Subscription(int partition, SlotRange slots, Supplier<CacheUpdater> updaterFactory) {
+    Subscription(int partition, SlotRange slots, Function<StreamMethods.ListLayout, CacheUpdater> updaterFactory) {
         this.partition = partition;
         this.slots = slots;
         this.updaterFactory = updaterFactory;
@@ -62,7 +63,7 @@ final class Subscription {
     StreamMethods.Cursor beginCall() {
         boolean isPipelined = openCallCount++ > 0 && !hasLostEvents;
         hasLostEvents = false;
-        int nameCount = updater == null ? 0 : updater.cache.getNameCount();
+        int nameCount = updater == null ? 0 : updater.getNameCount();
         return new StreamMethods.Cursor(partition, slots, streamId, position, isPipelined, nameCount);
     }
 
@@ -72,7 +73,7 @@ final class Subscription {
                 && cursor.streamId() == streamId
                 && (streamId != response.streamId() || position < response.startPosition())) {
             discardCache();
-            updater = updaterFactory.get();
+            updater = updaterFactory.apply(Objects.requireNonNull(response.layout()));
             streamId = response.streamId();
             position = response.startPosition();
         }
@@ -81,15 +82,15 @@ final class Subscription {
             return;
         }
         openCallCount--;
+        if (response.names() != null && response.names().size() > updater.getNameCount()) {
+            updater.setNames(response.names());
+        }
         long endPosition = response.startPosition() + response.events().length;
         if (endPosition >= position) {
             updater.applyEvents(response.events(), (int) (position - response.startPosition()));
             position = endPosition;
             oldestLockTimestamp = response.oldestLockTimestamp();
             newestLockTimestamp = response.newestLockTimestamp();
-        }
-        if (response.names() != null && response.names().size() > updater.cache.getNameCount()) {
-            updater.cache.setNames(response.names());
         }
         updater.cache.finishSync(timestamp, response.closedTimestamp());
     }

@@ -3,6 +3,7 @@ package io.stratagraph.verification.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.Timestamps;
 import io.stratagraph.model.VersionRange;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
@@ -17,13 +18,18 @@ import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.model.schema.SchemaSpec;
+import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.cluster.ReadPolicy;
 import io.stratagraph.protocol.stream.StreamMethods;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.simulation.SimulatedMessage;
+import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.simulation.Simulation;
 import io.stratagraph.transaction.GraphTransaction;
+import io.stratagraph.transaction.SearchRefreshPolicy;
+import io.stratagraph.transaction.TransactionManager;
 import io.stratagraph.transaction.cache.CacheOptions;
 import io.stratagraph.transaction.read.ReadBatcher;
 import io.stratagraph.transaction.read.ReadCounters;
@@ -34,15 +40,20 @@ import io.stratagraph.verification.simulator.cluster.SimulatedCluster;
 import io.stratagraph.verification.simulator.cluster.SimulatedLayout;
 import io.stratagraph.verification.simulator.workload.SchemaOperator;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The front cache on a simulated cluster. {@code reader} reads through its cache, and another front server writes. */
 class FrontCacheTest {
@@ -95,6 +106,114 @@ class FrontCacheTest {
         for (AdjacencyQuery query : queries) {
             assertThat(readFromCache(readPage(query))).as("%s", query).isEqualTo(readFromStorage(readPage(query)));
         }
+    }
+
+    /** Storage keeps the values of each type in a list of their own, and sorts no float and no NaN. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void selectsTheEdgesOfStorageWhateverTheTypesOfTheirOrderValues(long seed) {
+        startCluster();
+        Random random = new Random(seed);
+        List<Object> values = new ArrayList<>(List.of(1L, 5L, 9L, 7L, 3L, 8L));
+        List<AdjacencyQuery> queries = new ArrayList<>();
+        for (int limit : List.of(1, 3, 12)) {
+            queries.add(AdjacencyQuery.of(Direction.OUT, List.of(KNOWS, PAID), limit, AdjacencyQuery.Output.EDGES));
+            List<PropertyFilter> window = List.of(PropertyFilter.of(KEY, Operator.GTE, 9L));
+            for (PropertyOrder order : Arrays.asList(null, new PropertyOrder(KEY, true))) {
+                queries.add(new AdjacencyQuery(
+                        Direction.OUT, List.of(PAID), null, window, order, limit, AdjacencyQuery.Output.EDGES, null));
+            }
+        }
+        for (int round = 0; round < 8; round++) {
+            if (round == seed - 1) {
+                values.addAll(List.of(
+                        2, 20, 0.0, -0.0, 30.5, Double.NaN, 4f, "a", "b", Instant.EPOCH.atOffset(ZoneOffset.UTC)));
+            }
+            for (int count = 0; count < 5; count++) {
+                addEdge(random.nextInt(8) == 0 ? KNOWS : PAID, values.get(random.nextInt(values.size())));
+            }
+            warmUp(readPage(queries.getFirst()));
+            readFromCache(readPage(queries.getFirst()));
+            for (AdjacencyQuery query : queries) {
+                assertThat(read(readPage(query))).as("%s", query).isEqualTo(readFromStorage(readPage(query)));
+            }
+        }
+    }
+
+    @Test
+    void findsTheHighestValuesPastTheEndOfAListThatItFillsFromSeveralTypes() {
+        startCluster();
+        addEdges(PAID, 20);
+        addEdge(PAID, 100.0);
+        AdjacencyQuery newest = new AdjacencyQuery(
+                Direction.OUT,
+                List.of(PAID),
+                null,
+                List.of(),
+                new PropertyOrder(KEY, true),
+                2,
+                AdjacencyQuery.Output.EDGES,
+                null);
+
+        warmUp(readPage(newest));
+
+        assertThat(read(readPage(newest))).isEqualTo(readFromStorage(readPage(newest)));
+    }
+
+    @Test
+    void selectsTheEdgesOfStorageWhileAndAfterTheEdgeOrderChanges() {
+        startCluster();
+        addEdges(KNOWS, 10);
+        AdjacencyQuery query = AdjacencyQuery.of(Direction.OUT, List.of(KNOWS), 2, AdjacencyQuery.Output.EDGES);
+        warmUp(readPage(query));
+        Object unsorted = readFromCache(readPage(query));
+
+        simulation.await(new SchemaOperator(cluster)
+                .applySchema(new SchemaSpec(List.of(), List.of(new EdgeOrder(PAID, KEY), new EdgeOrder(KNOWS, KEY)))));
+        for (int count = 0; count < 20; count++) {
+            warmUp(readPage(query));
+        }
+
+        assertThat(readFromCache(readPage(query))).isNotEqualTo(unsorted).isEqualTo(readFromStorage(readPage(query)));
+    }
+
+    /**
+     * Until a lane with a later timestamp reaches it, the restored cluster issues timestamps again that the cache has closed. Neither may
+     * an old entry serve them, nor may a sync of the old epoch raise a leader's commits above them.
+     */
+    @Test
+    void hidesNoWriteAfterAllDisksAreRestoredFromAnEarlierTime() {
+        startCluster();
+        warmUp(readValue(vertex));
+        List<ClusterNode> nodes = cluster.getNodes(NodeRole.STORAGE);
+        List<SimulatedNode.DiskImage> images =
+                nodes.stream().map(node -> node.getMachine().captureDisk()).toList();
+        long imageTimestamp = reader.view().getLatestTimestamp();
+        simulation.runFor(Duration.ofMinutes(2));
+        renewLease();
+        assertThat(readFromCache(readValue(vertex))).isEqualTo(0L);
+
+        long maxFloor = imageTimestamp + Timestamps.fromMillis(100_000);
+        simulation
+                .getNetwork()
+                .addInterceptor(message -> message.isRequest()
+                        && message.getMethod().id() == MetadataProtocol.GET_TIMESTAMP.id()
+                        && ((MetadataProtocol.TimestampRequest) message.decodeRequest(MetadataProtocol.GET_TIMESTAMP)
+                                                .orElseThrow())
+                                        .floor()
+                                > maxFloor);
+        for (int index = 0; index < nodes.size(); index++) {
+            nodes.get(index).getMachine().crash();
+            nodes.get(index).getMachine().restoreDisk(images.get(index));
+        }
+        nodes.forEach(ClusterNode::start);
+        simulation.runFor(Duration.ofSeconds(6));
+        writer = addLane(cluster.getNode("front2"));
+        reader = addLane(cluster.getNode("front1"));
+        setValue(vertex, 1L);
+
+        assertThat(read(readValue(vertex))).isEqualTo(1L);
+        assertThat(reader.view().getLatestTimestamp()).isLessThan(maxFloor);
     }
 
     @Test
@@ -200,6 +319,17 @@ class FrontCacheTest {
         remote = addVertex(1);
     }
 
+    /** Returns a further lane of {@code node}, which has seen no timestamp before. */
+    private FrontProcess addLane(ClusterNode node) {
+        return simulation.await(node.findFront().call(front -> {
+            ClusterView view = new ClusterView(front.runtime(), front.view().getConfig());
+            TransactionManager transactions =
+                    new TransactionManager(front.runtime(), view, false, ReadPolicy.LEADER, SearchRefreshPolicy.OFF);
+            transactions.setCache(node.findCache().createReader(front.runtime().getLoop(), view));
+            return view.getSnapshotTimestamp().thenApply(_ -> new FrontProcess(front.runtime(), view, transactions));
+        }));
+    }
+
     private ElementId addVertex(int partition) {
         ElementId id = LongStream.range(0, 100)
                 .mapToObj(number -> ElementId.of("v" + number))
@@ -216,6 +346,11 @@ class FrontCacheTest {
                 .forEach(number -> transaction.addEdge(new EdgeRecord(
                         new EdgeKey(vertex, label, remote, ElementId.of(number), false), Map.of(KEY, number)))));
         nextLocalId += count;
+    }
+
+    private void addEdge(String label, Object value) {
+        EdgeKey key = new EdgeKey(vertex, label, remote, ElementId.of(nextLocalId++), false);
+        write(transaction -> transaction.addEdge(new EdgeRecord(key, Map.of(KEY, value))));
     }
 
     private void setValue(ElementId id, Object value) {

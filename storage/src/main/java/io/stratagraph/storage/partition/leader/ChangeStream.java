@@ -3,9 +3,9 @@ package io.stratagraph.storage.partition.leader;
 import io.stratagraph.protocol.stream.ChangeEvents;
 import io.stratagraph.protocol.stream.StreamMethods;
 import io.stratagraph.protocol.transaction.TransactionStatus;
+import io.stratagraph.storage.format.NameDictionary;
 import io.stratagraph.storage.partition.lock.PendingTransaction;
 import io.stratagraph.storage.partition.state.PreparedTransaction;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +22,7 @@ public final class ChangeStream {
 
     private final LeaderTerm term;
     private @Nullable StreamLog log;
+    private StreamMethods.@Nullable ListLayout layout;
     private long lastRotationNanos;
     private long lastSyncNanos;
 
@@ -36,15 +37,19 @@ public final class ChangeStream {
             return new StreamMethods.NotLeader(term.getLeaderHint());
         }
         lastSyncNanos = term.getNanos();
-        if (log == null) {
-            log = new StreamLog(term.context.loop().getRandom().nextLong(StreamMethods.NO_STREAM + 1, Long.MAX_VALUE));
+        NameDictionary names = term.state.getGraph().getNames();
+        StreamMethods.ListLayout currentLayout = new StreamMethods.ListLayout(
+                term.state.getSchema().edgeOrders(), term.state.getGraph().listMigratingLabels());
+        if (log == null || !currentLayout.equals(layout)) {
+            long streamId = term.context.loop().getRandom().nextLong(StreamMethods.NO_STREAM + 1, Long.MAX_VALUE);
+            log = new StreamLog(streamId, new ChangeEvents(names::encode));
+            layout = currentLayout;
             lastRotationNanos = lastSyncNanos;
         }
         term.clock.admitRead(request.timestamp());
         long position = log.findStartPosition(request.readerId(), cursor);
         boolean isRestart = position == StreamLog.NO_POSITION;
         long startPosition = isRestart ? log.getEndPosition() : position;
-        List<String> names = term.state.getGraph().listOrderedNames();
         return new StreamMethods.Events(
                 log.id,
                 isRestart,
@@ -53,7 +58,8 @@ public final class ChangeStream {
                 term.clock.getClosedTimestamp(),
                 term.locks.getOldestWriteTimestamp(),
                 term.locks.getNewestTimestamp(),
-                isRestart || names.size() != cursor.nameCount() ? List.copyOf(names) : null);
+                isRestart || names.getSize() != cursor.nameCount() ? names.listNames() : null,
+                isRestart ? layout : null);
     }
 
     void onLocked(PreparedTransaction transaction) {

@@ -31,15 +31,16 @@ final class StreamLog {
     /** The end of the last response to each reader, least recent first. Losing one only repeats events. */
     private final Long2LongLinkedOpenHashMap sentPositions = new Long2LongLinkedOpenHashMap();
 
-    private final ByteWriter scratch = new ByteWriter();
+    private final ChangeEvents encoder;
     private ByteWriter olderSegment = new ByteWriter();
     private ByteWriter newerSegment = new ByteWriter();
 
     /** The position of the first byte of {@code olderSegment}. */
     private long startPosition;
 
-    StreamLog(long id) {
+    StreamLog(long id, ChangeEvents encoder) {
         this.id = id;
+        this.encoder = encoder;
     }
 
     long getEndPosition() {
@@ -51,9 +52,8 @@ final class StreamLog {
             restartReaders();
             return;
         }
-        boolean includesMutations = recordBytes <= MAX_INCLUDED_RECORD_BYTES;
-        ChangeEvents.writeLocked(
-                newerSegment, transactionId, minCommitTimestamp, mutations, includesMutations, scratch);
+        boolean includesChanges = recordBytes <= MAX_INCLUDED_RECORD_BYTES;
+        encoder.writeLocked(newerSegment, transactionId, minCommitTimestamp, mutations, includesChanges);
         limitSize();
     }
 

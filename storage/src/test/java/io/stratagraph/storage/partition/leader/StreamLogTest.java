@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.SlotRange;
 import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.protocol.stream.ChangeEvents;
 import io.stratagraph.protocol.stream.StreamMethods;
 import java.util.Arrays;
 import java.util.Collections;
@@ -14,7 +15,7 @@ class StreamLogTest {
     private static final long STREAM_ID = 7;
     private static final long READER_ID = 1;
 
-    private final StreamLog log = new StreamLog(STREAM_ID);
+    private final StreamLog log = new StreamLog(STREAM_ID, new ChangeEvents(_ -> new byte[] {1}));
 
     @Test
     void sendsEachEventOnceToAPipelinedReaderAndAgainAfterALoss() {

@@ -1,4 +1,4 @@
-package io.stratagraph.storage.format;
+package io.stratagraph.model.value;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

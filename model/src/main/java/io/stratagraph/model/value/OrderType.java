@@ -1,11 +1,11 @@
-package io.stratagraph.storage.format;
+package io.stratagraph.model.value;
 
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
-import io.stratagraph.model.value.Dates;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.Date;
 import org.jspecify.annotations.Nullable;
 
@@ -32,11 +32,11 @@ public enum OrderType {
     private static final int WIDE_CHARACTER = 0x7F;
     private static final int NEGATIVE_LENGTH_BASE = 0x80;
 
-    static OrderType fromOrdinal(int ordinal) {
+    public static OrderType fromOrdinal(int ordinal) {
         return VALUES[ordinal];
     }
 
-    static OrderType of(@Nullable Object value) {
+    public static OrderType of(@Nullable Object value) {
         return switch (value) {
             case Long _ -> LONG;
             case Integer _ -> INTEGER;
@@ -48,7 +48,25 @@ public enum OrderType {
         };
     }
 
-    void encode(ByteWriter writer, Object value) {
+    /** Compares two values, or nulls, in the order in which storage keeps their edges: by type, and then by key. */
+    public static int compareKeys(@Nullable Object left, @Nullable Object right) {
+        if (left instanceof Long first && right instanceof Long second) {
+            return Long.compare(second, first);
+        }
+        OrderType type = of(left);
+        if (left == null || right == null || type != of(right)) {
+            return type.compareTo(of(right));
+        }
+        return Arrays.compareUnsigned(type.toKey(left), type.toKey(right));
+    }
+
+    private byte[] toKey(Object value) {
+        ByteWriter writer = new ByteWriter(16);
+        encode(writer, value);
+        return writer.toByteArray();
+    }
+
+    public void encode(ByteWriter writer, Object value) {
         switch (this) {
             case NONE -> {}
             case LONG, INTEGER -> writeDescending(writer, ((Number) value).longValue());

@@ -1,0 +1,236 @@
+package io.stratagraph.transaction.cache;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.codec.ByteReader;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries of one partition, by target and vertex. The cache's loop writes, and lanes read without a lock.
+ *
+ * <p>Most entries are {@linkplain PackedEntry packed}, and a hit on one reads a word of the index and the entry. A change
+ * {@linkplain OpenEntry opens} the entry, and its merge appends a new packed one. A negative location is the complement of the index of
+ * an open entry. Two keys with the same tag evict each other.
+ */
+final class EntryTable {
+    /**
+     * A hit restores the <b>credit</b> of an entry to this. Opening the entry costs 1 and a pass of eviction half of it, and an entry
+     * without credit is removed. So one that is written but never read stops costing updates.
+     */
+    static final int MAX_CREDIT = 64;
+
+    /** A hit restores only a credit up to this, so that it rarely writes. */
+    static final int RENEWED_CREDIT = MAX_CREDIT * 3 / 4;
+
+    private static final int EVICTION_COST = MAX_CREDIT / 2;
+    private static final int OPEN_ENTRY_BYTES = 160;
+    private static final int CHANGE_BYTES = 96;
+    private static final int MIN_COMPACTED_BYTES = 64 << 10;
+
+    /** Bounds the pause of one insertion: after so many segments, cleaning keeps no entry. */
+    private static final int MAX_COPIED_SEGMENT_COUNT = 8;
+
+    private static final VarHandle OPEN_ENTRY = MethodHandles.arrayElementVarHandle(OpenEntry[].class);
+
+    private final long capacityBytes;
+    private final EntryIndex index = new EntryIndex();
+    private final EntryLog log = new EntryLog();
+    private final IntArrayList freeIndexes = new IntArrayList();
+    private volatile @Nullable OpenEntry[] openEntries = new OpenEntry[0];
+    private long packedBytes;
+    private long openBytes;
+
+    EntryTable(long capacityBytes) {
+        this.capacityBytes = Math.min(capacityBytes, EntryLog.MAX_CAPACITY_BYTES);
+    }
+
+    /** The high bits of a hash are the slot, which varies little within a partition. */
+    static int computeTag(int target, long idHash) {
+        return (int) idHash + target * 0x9E3779B9;
+    }
+
+    /** Thread-safe. */
+    long[] getIndexWords() {
+        return index.getWords();
+    }
+
+    /** Thread-safe. */
+    int findLocation(int tag) {
+        return EntryIndex.findLocation(index.getWords(), tag);
+    }
+
+    /** See {@link EntryLog#peekSegment}. Thread-safe. */
+    byte @Nullable [] peekSegment(int location) {
+        return log.peekSegment(location);
+    }
+
+    /** Returns the entry at the negative {@code location}, which may by now have another key, or null. Thread-safe. */
+    @Nullable
+    OpenEntry findOpenEntry(int location) {
+        return (OpenEntry) OPEN_ENTRY.getAcquire(openEntries, ~location);
+    }
+
+    /** Returns the entry of a key, or null. That of a packed entry is a copy, which {@link #putEntry} opens. */
+    @Nullable
+    OpenEntry findEntry(int target, int tag, byte[] array, int idOffset, int idLength) {
+        int location = findLocation(tag);
+        OpenEntry entry = location < 0 ? findOpenEntry(location) : location > 0 ? unpackEntry(tag, location) : null;
+        return entry != null
+                        && entry.target == target
+                        && Arrays.equals(
+                                entry.encodedId, 0, entry.encodedId.length, array, idOffset, idOffset + idLength)
+                ? entry
+                : null;
+    }
+
+    @Nullable
+    OpenEntry findEntry(int target, byte[] encodedId) {
+        return findEntry(target, computeTag(target, encodedId), encodedId, 0, encodedId.length);
+    }
+
+    /** Returns an entry that {@link #putEntry} adds. */
+    static OpenEntry createEntry(int target, byte[] encodedId, CacheEntry state) {
+        return new OpenEntry(target, computeTag(target, encodedId), encodedId, state, EVICTION_COST);
+    }
+
+    /** Makes {@code entry} that of its tag, with {@code state}, or else leaves the tag absent. Packs it if {@code state} permits. */
+    void putEntry(OpenEntry entry, CacheEntry state) {
+        if (state.isPackable()) {
+            packEntry(entry, state);
+            return;
+        }
+        int byteCount =
+                OPEN_ENTRY_BYTES + state.base().length + state.latest().length + state.changes().length * CHANGE_BYTES;
+        if (openBytes + byteCount - entry.chargedBytes > capacityBytes / 4
+                || (!entry.isOpen() && --entry.credit <= 0)) {
+            removeEntry(entry.tag);
+            return;
+        }
+        openBytes += byteCount - entry.chargedBytes;
+        entry.chargedBytes = byteCount;
+        entry.state = state;
+        if (!entry.isOpen()) {
+            entry.index = takeFreeIndex();
+            OPEN_ENTRY.setRelease(openEntries, entry.index, entry);
+            releaseLocation(index.putLocation(entry.tag, ~entry.index));
+        }
+    }
+
+    void removeEntry(int tag) {
+        releaseLocation(index.removeLocation(tag));
+    }
+
+    /** Rewrites the oldest segment, so that the replaced and removed entries in it leave memory. */
+    void compactOldestSegment() {
+        if (log.getSegmentCount() > 0) {
+            cleanOldestSegment(0);
+        }
+    }
+
+    int getSegmentCount() {
+        return log.getSegmentCount();
+    }
+
+    /** Returns whether further entries will evict others. Any thread may call it for an estimate. */
+    boolean isFull() {
+        return getEntryBytes() + index.getByteCount() > capacityBytes / 4 * 3;
+    }
+
+    /** Returns the size of the current entries. Any thread may call it for an estimate. */
+    long getEntryBytes() {
+        return packedBytes + openBytes;
+    }
+
+    long getAllocatedBytes() {
+        return log.getByteCount() + index.getByteCount() + openBytes;
+    }
+
+    private static int computeTag(int target, byte[] encodedId) {
+        return computeTag(target, ElementId.readHash(new ByteReader(encodedId)));
+    }
+
+    private OpenEntry unpackEntry(int tag, int location) {
+        byte[] segment = Objects.requireNonNull(log.peekSegment(location));
+        int entry = EntryLog.getOffset(location);
+        int valueOffset = PackedEntry.getValueOffset(segment, entry);
+        byte[] value =
+                Arrays.copyOfRange(segment, valueOffset, valueOffset + PackedEntry.getValueLength(segment, entry));
+        return new OpenEntry(
+                PackedEntry.getTarget(segment, entry),
+                tag,
+                Arrays.copyOfRange(segment, PackedEntry.getIdOffset(entry), valueOffset),
+                CacheEntry.ofValue(PackedEntry.getTimestamp(segment, entry), value),
+                PackedEntry.getCredit(segment, entry));
+    }
+
+    private void packEntry(OpenEntry entry, CacheEntry state) {
+        int size = PackedEntry.computeSize(entry.encodedId.length, state.base().length);
+        int location = log.allocate(size);
+        byte[] segment = Objects.requireNonNull(log.peekSegment(location));
+        PackedEntry.write(segment, EntryLog.getOffset(location), entry, state.baseTimestamp(), state.base());
+        packedBytes += size;
+        releaseLocation(index.putLocation(entry.tag, location));
+        if (log.getByteCount() > 2 * packedBytes + MIN_COMPACTED_BYTES) {
+            cleanOldestSegment(0);
+        }
+        for (int count = 0; getAllocatedBytes() > capacityBytes && log.getSegmentCount() > 0; count++) {
+            cleanOldestSegment(count >= MAX_COPIED_SEGMENT_COUNT ? MAX_CREDIT : isFull() ? EVICTION_COST : 0);
+        }
+    }
+
+    /** Moves the entries that have more credit than {@code cost} to the newest segment, and removes the others. */
+    private void cleanOldestSegment(int cost) {
+        byte[] segment = log.sealOldestSegment();
+        int size;
+        for (int entry = EntryLog.FIRST_OFFSET;
+                entry < segment.length && PackedEntry.getTarget(segment, entry) != 0;
+                entry += size) {
+            size = PackedEntry.getSize(segment, entry);
+            if (PackedEntry.isDead(segment, entry)) {
+                continue;
+            }
+            int tag = PackedEntry.computeTag(segment, entry);
+            int credit = PackedEntry.getCredit(segment, entry) - cost;
+            if (credit <= 0) {
+                removeEntry(tag);
+                continue;
+            }
+            int location = log.allocate(size);
+            byte[] newSegment = Objects.requireNonNull(log.peekSegment(location));
+            System.arraycopy(segment, entry, newSegment, EntryLog.getOffset(location), size);
+            PackedEntry.setCredit(newSegment, EntryLog.getOffset(location), credit);
+            index.putLocation(tag, location);
+        }
+        log.removeOldestSegment();
+    }
+
+    private void releaseLocation(int location) {
+        if (location < 0) {
+            OpenEntry entry = Objects.requireNonNull(findOpenEntry(location));
+            OPEN_ENTRY.setRelease(openEntries, entry.index, null);
+            freeIndexes.push(entry.index);
+            openBytes -= entry.chargedBytes;
+            entry.chargedBytes = 0;
+            entry.index = OpenEntry.CLOSED;
+        } else if (location > 0) {
+            byte[] segment = Objects.requireNonNull(log.peekSegment(location));
+            PackedEntry.markDead(segment, EntryLog.getOffset(location));
+            packedBytes -= PackedEntry.getSize(segment, EntryLog.getOffset(location));
+        }
+    }
+
+    private int takeFreeIndex() {
+        if (freeIndexes.isEmpty()) {
+            int oldLength = openEntries.length;
+            openEntries = Arrays.copyOf(openEntries, Math.max(16, 2 * oldLength));
+            for (int freeIndex = openEntries.length - 1; freeIndex >= oldLength; freeIndex--) {
+                freeIndexes.push(freeIndex);
+            }
+        }
+        return freeIndexes.popInt();
+    }
+}
