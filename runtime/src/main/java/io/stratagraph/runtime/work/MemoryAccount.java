@@ -18,6 +18,9 @@ public final class MemoryAccount implements AutoCloseable {
 
     long listingNumber;
 
+    /** The account's index among the unsorted ones of its pool, or -1. */
+    int unsortedIndex = -1;
+
     MemoryAccount(MemoryPool pool, @Nullable Runnable evictionHandler) {
         this.pool = pool;
         this.evictionHandler = evictionHandler;

@@ -1,5 +1,6 @@
 package io.stratagraph.runtime.work;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
@@ -29,11 +30,14 @@ public final class MemoryPool {
     /** At most {@code max(0, reservedBytes - ownBytes)} between reservations. */
     private long borrowedBytes;
 
-    /** The evictable accounts with {@code reservedBytes > maxUnlistedBytes}. The largest is first; of equal ones, the last to change. */
+    /** The evictable accounts with {@code reservedBytes > maxUnlistedBytes}, except the unsorted ones. The largest is first; of equal ones, the last to change. */
     private final NavigableSet<MemoryAccount> accounts =
             new TreeSet<>(Comparator.<MemoryAccount>comparingLong(account -> account.listedBytes)
                     .thenComparingLong(account -> account.listingNumber)
                     .reversed());
+
+    /** Those that have changed since the pool was last full. Most are closed before it is full again, and are never sorted. */
+    private final List<MemoryAccount> unsortedAccounts = new ArrayList<>();
 
     private long listingCount;
 
@@ -101,6 +105,7 @@ public final class MemoryPool {
     /** Evicts accounts that are larger than {@code requester} would be until {@code byteCount} is free, if that is possible. */
     boolean tryFreeBytes(MemoryAccount requester, long byteCount) {
         while (!tryEnsureCapacity(byteCount)) {
+            sortAccounts();
             MemoryAccount largest = accounts.isEmpty() ? requester : accounts.first();
             if (largest.getReservedBytes() - requester.getReservedBytes() <= byteCount) {
                 return false;
@@ -132,10 +137,26 @@ public final class MemoryPool {
             accounts.remove(account);
             account.listedBytes = 0;
         }
-        if (account.isEvictable() && account.getReservedBytes() > maxUnlistedBytes) {
+        boolean isListed = account.isEvictable() && account.getReservedBytes() > maxUnlistedBytes;
+        account.listingNumber = listingCount++;
+        if (isListed && account.unsortedIndex < 0) {
+            account.unsortedIndex = unsortedAccounts.size();
+            unsortedAccounts.add(account);
+        } else if (!isListed && account.unsortedIndex >= 0) {
+            MemoryAccount last = unsortedAccounts.getLast();
+            unsortedAccounts.set(account.unsortedIndex, last);
+            unsortedAccounts.removeLast();
+            last.unsortedIndex = account.unsortedIndex;
+            account.unsortedIndex = -1;
+        }
+    }
+
+    private void sortAccounts() {
+        for (MemoryAccount account : unsortedAccounts) {
+            account.unsortedIndex = -1;
             account.listedBytes = account.getReservedBytes();
-            account.listingNumber = listingCount++;
             accounts.add(account);
         }
+        unsortedAccounts.clear();
     }
 }
