@@ -168,7 +168,7 @@ public sealed interface PlanNode {
         }
 
         public AdjacencyQuery getQuery() {
-            return queries.getFirst();
+            return queries.get(0);
         }
 
         @Override

@@ -5,7 +5,6 @@ import io.stratagraph.query.language.Query;
 import io.stratagraph.query.plan.QueryPlan;
 import io.stratagraph.query.plan.compiler.Compilation;
 import io.stratagraph.query.plan.compiler.QueryCompiler;
-import java.lang.reflect.Constructor;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,16 +42,12 @@ final class PlanTemplate {
     /**
      * How to build one object that depends on a parameter.
      *
-     * @param members with null in place of those that depend on a parameter
-     * @param sources for each member, the index of the earlier part that builds it, or {@link #NO_PART}. For a conversion, the
-     *     index of its parameter
+     * @param target its index among the objects of the plan
+     * @param sources the index there of each member. For a conversion, the index of its parameter
      */
     @SuppressWarnings("ArrayRecordComponent") // Parts are never compared.
     private record Part(
-            Kind kind,
-            @Nullable Object[] members,
-            int[] sources,
-            @Nullable Constructor<?> constructor) {}
+            Kind kind, int target, int[] sources, @Nullable RecordFactory factory) {}
 
     /** Thrown if the two plans differ in anything but the probes. */
     private static final class MismatchException extends Exception {
@@ -65,7 +60,10 @@ final class PlanTemplate {
     private final QueryPlan probePlan;
 
     /** Members precede their parents, so the last one is the plan. */
-    private final List<Part> parts = new ArrayList<>();
+    private final ArrayList<Part> parts = new ArrayList<>();
+
+    /** The constant members of the parts, and null for each part. */
+    private final ArrayList<@Nullable Object> objects = new ArrayList<>();
 
     private PlanTemplate(List<Parameter> parameters, QueryPlan probePlan) {
         this.parameters = parameters;
@@ -110,26 +108,25 @@ final class PlanTemplate {
         if (parts.isEmpty()) {
             return probePlan;
         }
-        @Nullable Object[] built = new Object[parts.size()];
-        for (int index = 0; index < built.length; index++) {
+        @Nullable Object[] built = objects.toArray();
+        for (int index = 0; index < parts.size(); index++) {
             Part part = parts.get(index);
-            built[index] = switch (part.kind) {
-                case VALUE, ID, WIDENED_INTEGER -> convertValue(part.kind, values[part.sources[0]]);
-                case LIST -> Arrays.asList(bindMembers(part, built));
-                case SET -> new LinkedHashSet<>(Arrays.asList(bindMembers(part, built)));
-                case MAP -> createMap(bindMembers(part, built));
-                case RECORD -> createRecord(Objects.requireNonNull(part.constructor), bindMembers(part, built));
-            };
+            built[part.target] = part.factory != null
+                    ? part.factory.createRecord(built, part.sources)
+                    : switch (part.kind) {
+                        case LIST -> Arrays.asList(selectMembers(part, built));
+                        case SET -> new LinkedHashSet<>(Arrays.asList(selectMembers(part, built)));
+                        case MAP -> createMap(selectMembers(part, built));
+                        default -> convertValue(part.kind, values[part.sources[0]]);
+                    };
         }
         return (QueryPlan) Objects.requireNonNull(built[built.length - 1]);
     }
 
-    private static @Nullable Object[] bindMembers(Part part, @Nullable Object[] built) {
-        @Nullable Object[] members = part.members.clone();
+    private static @Nullable Object[] selectMembers(Part part, @Nullable Object[] built) {
+        @Nullable Object[] members = new Object[part.sources.length];
         for (int index = 0; index < members.length; index++) {
-            if (part.sources[index] != NO_PART) {
-                members[index] = built[part.sources[index]];
-            }
+            members[index] = built[part.sources[index]];
         }
         return members;
     }
@@ -150,15 +147,7 @@ final class PlanTemplate {
         return map;
     }
 
-    private static Object createRecord(Constructor<?> constructor, @Nullable Object[] components) {
-        try {
-            return constructor.newInstance(components);
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("Cannot call constructor=" + constructor, e);
-        }
-    }
-
-    /** Returns the index of the part that builds {@code first}, or {@link #NO_PART} if that depends on no parameter. */
+    /** Returns the target of the part that builds {@code first}, or {@link #NO_PART} if that depends on no parameter. */
     private int addPart(@Nullable Object first, @Nullable Object second, IdentityHashMap<Object, Integer> partIndexes)
             throws MismatchException {
         if (first == null && second == null) {
@@ -182,9 +171,18 @@ final class PlanTemplate {
             case Map<?, ?> _ -> deriveComposite(Kind.MAP, first, second, partIndexes);
             default -> deriveConversion(first, second);
         };
-        int partIndex = part != null && parts.add(part) ? parts.size() - 1 : NO_PART;
+        int partIndex = part == null ? NO_PART : addObject(null);
+        if (part != null) {
+            parts.add(part);
+        }
         partIndexes.put(first, partIndex);
         return partIndex;
+    }
+
+    /** Returns the index of {@code object}. */
+    private int addObject(@Nullable Object object) {
+        objects.add(object);
+        return objects.size() - 1;
     }
 
     private Part deriveConversion(Object first, Object second) throws MismatchException {
@@ -193,7 +191,7 @@ final class PlanTemplate {
             for (Kind conversion : CONVERSIONS) {
                 if (first.equals(convertValue(conversion, parameter.createProbe(0)))
                         && second.equals(convertValue(conversion, parameter.createProbe(1)))) {
-                    return new Part(conversion, new Object[0], new int[] {index}, null);
+                    return new Part(conversion, objects.size(), new int[] {index}, null);
                 }
             }
         }
@@ -212,11 +210,13 @@ final class PlanTemplate {
         int[] sources = new int[members.length];
         for (int index = 0; index < members.length; index++) {
             sources[index] = addPart(members[index], secondMembers.get(index), partIndexes);
-            members[index] = sources[index] == NO_PART ? members[index] : null;
         }
-        return Arrays.stream(sources).allMatch(source -> source == NO_PART)
-                ? null
-                : new Part(kind, members, sources, kind == Kind.RECORD ? findConstructor(first.getClass()) : null);
+        if (Arrays.stream(sources).allMatch(source -> source == NO_PART)) {
+            return null;
+        }
+        Arrays.setAll(sources, index -> sources[index] == NO_PART ? addObject(members[index]) : sources[index]);
+        return new Part(
+                kind, objects.size(), sources, kind == Kind.RECORD ? RecordFactory.getFactory(first.getClass()) : null);
     }
 
     private static List<@Nullable Object> listMembers(Object composite) {
@@ -236,18 +236,5 @@ final class PlanTemplate {
             }
         }
         return members;
-    }
-
-    private static Constructor<?> findConstructor(Class<?> recordClass) {
-        Object[] types = Arrays.stream(recordClass.getRecordComponents())
-                .map(RecordComponent::getType)
-                .toArray();
-        Constructor<?> constructor = Arrays.stream(recordClass.getConstructors())
-                .filter(candidate -> Arrays.equals(candidate.getParameterTypes(), types))
-                .findFirst()
-                .orElseThrow();
-        // This skips the access check of each call.
-        constructor.setAccessible(true);
-        return constructor;
     }
 }
