@@ -29,6 +29,9 @@ public final class RecordSizes {
     }
 
     public static long estimateVertexBytes(VertexRecord vertex) {
+        if (vertex.properties() instanceof EncodedProperties properties) {
+            return VERTEX_BYTES + properties.estimateBytes();
+        }
         long byteCount = VERTEX_BYTES;
         for (List<PropertyValue> values : vertex.properties().values()) {
             for (int index = 0; index < values.size(); index++) {

@@ -1,15 +1,12 @@
 package io.stratagraph.query.execution;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.IdList;
+import io.stratagraph.model.IdSet;
 import io.stratagraph.query.execution.batch.TraverserBatch;
 import io.stratagraph.query.plan.PlanNode.Dedup;
 import io.stratagraph.query.plan.value.Values;
-import it.unimi.dsi.fastutil.Hash;
-import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.Arrays;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** {@code dedup}: passes the first row of each key in each invocation, with a bulk of one. */
@@ -19,7 +16,7 @@ final class DedupAction implements RowOperator.Action {
     private final Scope scope;
     private final Dedup node;
     private final Scope owner;
-    private @Nullable Set<Object> seenKeys;
+    private @Nullable SeenKeys seenKeys;
 
     DedupAction(Scope scope, Dedup node) {
         this.scope = scope;
@@ -40,11 +37,15 @@ final class DedupAction implements RowOperator.Action {
         };
         long byteCount = scope.context.measureValue(value);
         Object key = vertexId == null ? Values.canonicalize(value) : vertexId;
-        if (getSeenKeys(rows.size(), vertexId != null)
-                .add(
-                        (scope.hasOneInvocation() && key != null)
-                                ? key
-                                : new InvocationValue(rows.getInvocation(index), key))) {
+        boolean isNew = (vertexId != null && scope.hasOneInvocation())
+                ? getSeenKeys().getIds(rows.size()).add(vertexId)
+                : getSeenKeys()
+                        .getValues(rows.size(), vertexId != null)
+                        .add(
+                                (scope.hasOneInvocation() && key != null)
+                                        ? key
+                                        : new InvocationValue(rows.getInvocation(index), key));
+        if (isNew) {
             owner.changeMemory(byteCount + KEY_OVERHEAD_BYTES);
             if (vertexId == null && owner.isRoot()) {
                 Values.markCharged(value);
@@ -55,25 +56,31 @@ final class DedupAction implements RowOperator.Action {
 
     @Override
     public @Nullable TraverserBatch tryProcessBatch(TraverserBatch rows) {
-        List<ElementId> ids = (node.children().isEmpty() && scope.hasOneInvocation() && !rows.hasBulks())
+        IdList ids = (node.children().isEmpty() && scope.hasOneInvocation() && !rows.hasBulks())
                 ? rows.findVertexIds()
                 : null;
         if (ids == null) {
             return null;
         }
-        Set<Object> keys = getSeenKeys(ids.size(), true);
-        TraverserBatch output = rows.retainRows(index -> keys.add(ids.get(index)));
-        owner.changeMemory(output.size() * (Values.estimateBytes(ids.getFirst()) + KEY_OVERHEAD_BYTES));
-        return output;
+        IdSet seenIds = getSeenKeys().getIds(ids.size());
+        IdList members = seenIds.getMembers();
+        long startBytes = members.estimateBytes();
+        int[] newRows = new int[ids.size()];
+        int newCount = 0;
+        for (int index = 0; index < newRows.length; index++) {
+            int memberCount = members.size();
+            newRows[newCount] = index;
+            newCount += seenIds.addId(ids, index) == memberCount ? 1 : 0;
+        }
+        owner.changeMemory(members.estimateBytes() - startBytes + (long) newCount * KEY_OVERHEAD_BYTES);
+        return newCount == newRows.length ? rows : rows.selectRows(newRows, newCount);
     }
 
-    private Set<Object> getSeenKeys(int expectedCount, boolean holdsIds) {
+    private SeenKeys getSeenKeys() {
         if (seenKeys == null) {
-            // Open addressing allocates nothing per key, but compares keys at every probe.
-            seenKeys = holdsIds
-                    ? new ObjectOpenHashSet<>(expectedCount, Hash.FAST_LOAD_FACTOR)
-                    : HashSet.newHashSet(expectedCount);
-            seenKeys = (node.spansIterations() && scope.iteration != null) ? owner.shareKeys(node, seenKeys) : seenKeys;
+            seenKeys = (node.spansIterations() && scope.iteration != null)
+                    ? owner.shareKeys(node, new SeenKeys())
+                    : new SeenKeys();
         }
         return seenKeys;
     }

@@ -1,6 +1,7 @@
 package io.stratagraph.query.execution;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.IdList;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.VertexQuery;
@@ -116,6 +117,20 @@ final class ElementSteps {
 
     static Operator readProperties(Scope scope, ReadProperties node, TraverserBatch window) {
         GraphView graph = scope.context.graph;
+        IdList ids = (scope.isRoot() && !scope.context.isMutating()) ? window.findBareIds() : null;
+        if (ids != null) {
+            return scope.context.continueAfter(
+                    graph.readRecords(ids, node.getDemand().keys()),
+                    records -> new RowOperator(
+                            scope,
+                            window,
+                            List.of(),
+                            (_, index, _, output) -> node.view()
+                                    .projectVertex(
+                                            graph.takeRecord(ids, records, index),
+                                            node.keys(),
+                                            result -> output.addMove(window, index, result))));
+        }
         CompletableFuture<List<VertexRecord>> vertices = scope.context.watchFuture(
                 graph.loadVertices(collectVertices(window), node.getDemand().keys(), true));
         CompletableFuture<List<VertexRecord>> endpoints = node.view() == PropertyView.ELEMENT_MAP

@@ -111,19 +111,35 @@ final class ExpandStep implements WindowOperator.Step {
 
     private Operator openLists(
             TraverserBatch window, Function<AdjacencyQuery, CompletableFuture<List<Page<Object>>>> read) {
-        CompletableFuture<List<Page<Object>>> lists = read.apply(node.getQuery());
-        if (node.queries().size() > 1) {
-            lists = lists.thenCombine(read.apply(node.queries().getLast()), (outgoing, incoming) -> {
-                List<Page<Object>> alternating = new ArrayList<>(2 * outgoing.size());
-                for (int index = 0; index < outgoing.size(); index++) {
-                    alternating.add(outgoing.get(index));
-                    alternating.add(incoming.get(index));
-                }
-                return alternating;
-            });
+        CompletableFuture<List<Page<Object>>> first = read.apply(node.getQuery());
+        if (node.queries().size() == 1) {
+            return first.isDone() && !first.isCompletedExceptionally()
+                    ? moveRows(window, first.join(), null)
+                    : scope.context.continueAfter(first, pages -> moveRows(window, pages, null));
+        }
+        return scope.context.continueAfter(
+                first.thenCombine(read.apply(node.queries().getLast()), List::of),
+                pages -> moveRows(window, pages.getFirst(), pages.getLast()));
+    }
+
+    /** {@code secondPages} are those of the second direction, if the step has one. */
+    private Operator moveRows(
+            TraverserBatch window, List<Page<Object>> firstPages, @Nullable List<Page<Object>> secondPages) {
+        NeighborOperator moves = NeighborOperator.tryCreate(scope, window, firstPages, secondPages);
+        if (moves != null) {
+            maxWindowSize = chooseWindowSize(window.size(), moves.getRemainingCount());
+            return moves;
+        }
+        List<Page<Object>> pages = secondPages == null ? firstPages : new ArrayList<>(2 * firstPages.size());
+        for (int index = 0; secondPages != null && index < firstPages.size(); index++) {
+            pages.add(firstPages.get(index));
+            pages.add(secondPages.get(index));
         }
         return new PageOperator(
-                scope, window, lists, itemCount -> maxWindowSize = chooseWindowSize(window.size(), itemCount));
+                scope,
+                window,
+                CompletableFuture.completedFuture(pages),
+                itemCount -> maxWindowSize = chooseWindowSize(window.size(), itemCount));
     }
 
     /** Returns the largest window after one of {@code rowCount} rows whose lists had about {@code itemCount} items. */

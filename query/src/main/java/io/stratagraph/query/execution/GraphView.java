@@ -1,6 +1,8 @@
 package io.stratagraph.query.execution;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.IdList;
+import io.stratagraph.model.IdSet;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.PropertyValue;
@@ -14,7 +16,6 @@ import io.stratagraph.query.plan.value.VertexValue;
 import io.stratagraph.transaction.GraphReader;
 import io.stratagraph.transaction.GraphTransaction;
 import io.stratagraph.transaction.read.Page;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -128,6 +129,23 @@ final class GraphView {
         return loadMissing(reader, vertices, keys, records, 0);
     }
 
+    /** Like {@link #loadVertices}, with validation, for one window of vertices whose records no later step needs. */
+    CompletableFuture<List<@Nullable VertexRecord>> readRecords(IdList ids, @Nullable List<String> keys) {
+        VertexQuery query = new VertexQuery(List.of(), List.of(), true, keys);
+        return readDistinct(ids, distinctIds -> transaction.getReader().readVertices(distinctIds, query));
+    }
+
+    /** Charges and returns the record at {@code index} of the result of {@link #readRecords}. The caller takes them in order. */
+    VertexRecord takeRecord(IdList ids, List<@Nullable VertexRecord> records, int index) {
+        if (index == 0) {
+            recordCache.startRead();
+        }
+        VertexRecord loaded = records.get(index);
+        VertexRecord record = loaded == null ? getRemovedVertex(ids.get(index)) : loaded;
+        recordCache.chargeRecord(record);
+        return record;
+    }
+
     /** Fills the gaps in {@code records} from {@code start} on. Each read is charged before the next one starts. */
     private CompletableFuture<List<VertexRecord>> loadMissing(
             GraphReader reader,
@@ -172,16 +190,14 @@ final class GraphView {
         if (ids.size() < MIN_DEDUPLICATED_COUNT) {
             return read.apply(ids);
         }
-        Object2IntOpenHashMap<ElementId> indexes = new Object2IntOpenHashMap<>(ids.size());
-        List<ElementId> distinctIds = new ArrayList<>(ids.size());
+        IdList allIds = IdList.convertIds(ids);
+        IdSet distinctIds = new IdSet(ids.size());
         int[] resultIndexes = new int[ids.size()];
-        Arrays.setAll(
-                resultIndexes,
-                index -> indexes.computeIfAbsent(ids.get(index), (ElementId id) -> {
-                    distinctIds.add(id);
-                    return distinctIds.size() - 1;
-                }));
-        return read.apply(distinctIds)
+        Arrays.setAll(resultIndexes, index -> distinctIds.addId(allIds, index));
+        if (distinctIds.getMembers().size() == ids.size()) {
+            return read.apply(allIds);
+        }
+        return read.apply(distinctIds.getMembers())
                 .thenApply(results ->
                         Arrays.stream(resultIndexes).mapToObj(results::get).toList());
     }

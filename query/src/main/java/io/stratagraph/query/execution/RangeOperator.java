@@ -53,9 +53,10 @@ final class RangeOperator implements Operator, Demand {
     }
 
     private TraverserBatch selectRows(TraverserBatch rows) {
-        if (scope.hasOneInvocation() && low == 0 && !rows.hasBulks() && rows.size() <= high - counts[0]) {
-            counts[0] += rows.size();
-            return rows;
+        if (scope.hasOneInvocation() && low == 0 && !rows.hasBulks()) {
+            int rowCount = (int) Math.min(rows.size(), high - counts[0]);
+            counts[0] += rowCount;
+            return rowCount == rows.size() ? rows : rows.sliceRows(0, rowCount);
         }
         if (counts.length < scope.invocationCount) {
             counts = Arrays.copyOf(counts, 2 * scope.invocationCount);

@@ -55,14 +55,21 @@ final class RecordCache {
 
     /** Adds {@code record}, which was read with {@code keys}, or with all keys if that is null. */
     void addRecord(VertexValue vertex, VertexRecord record, @Nullable List<String> keys) {
+        chargeRecord(record);
+        if (isEnabled) {
+            vertex.setRecord(record, keys);
+            vertices.add(vertex);
+        }
+    }
+
+    /** Like {@link #addRecord}, for a record that no later step needs. */
+    void chargeRecord(VertexRecord record) {
         long byteCount = RecordSizes.estimateVertexBytes(record);
         lastReadBytes += byteCount;
         lastReadSize++;
         if (isEnabled) {
             retainedBytes += byteCount;
             memory.accept(byteCount);
-            vertex.setRecord(record, keys);
-            vertices.add(vertex);
         }
     }
 }

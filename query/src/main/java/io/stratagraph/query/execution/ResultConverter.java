@@ -6,6 +6,7 @@ import io.stratagraph.model.value.ExactPath;
 import io.stratagraph.query.language.DetachedElements;
 import io.stratagraph.query.plan.value.EdgeValue;
 import io.stratagraph.query.plan.value.Values;
+import io.stratagraph.query.plan.value.VertexMap;
 import io.stratagraph.query.plan.value.VertexValue;
 import java.util.AbstractMap;
 import java.util.ArrayList;
@@ -65,7 +66,7 @@ final class ResultConverter {
     }
 
     private void collectVertices(@Nullable Object value) {
-        if (value instanceof Number || value instanceof String) {
+        if (value instanceof Number || value instanceof String || value instanceof VertexMap) {
             return;
         }
         switch (value) {
@@ -98,6 +99,7 @@ final class ResultConverter {
                         endpointRecords.next().label(),
                         endpointRecords.next().label(),
                         withProperties);
+            case VertexMap _ -> value;
             case Map<?, ?> map -> {
                 Map<@Nullable Object, @Nullable Object> converted = LinkedHashMap.newLinkedHashMap(map.size());
                 map.forEach((key, member) -> converted.put(convertValue(key), convertValue(member)));

@@ -1,6 +1,6 @@
 package io.stratagraph.query.execution;
 
-import io.stratagraph.model.ElementId;
+import io.stratagraph.model.IdList;
 import io.stratagraph.query.execution.batch.PathNode;
 import io.stratagraph.query.execution.batch.TraverserBatch;
 import io.stratagraph.query.plan.PlanNode;
@@ -87,13 +87,13 @@ final class RowActions {
 
             @Override
             public @Nullable TraverserBatch tryProcessBatch(TraverserBatch rows) {
+                IdList ids = rows.findVertexIds();
+                if (ids == null) {
+                    return null;
+                }
                 TraverserBatch output = new TraverserBatch(rows.size());
                 for (int index = 0; index < rows.size(); index++) {
-                    ElementId id = rows.findVertexId(index);
-                    if (id == null) {
-                        return null;
-                    }
-                    output.addMove(rows, index, id.toValue());
+                    output.addMove(rows, index, ids.toValue(index));
                 }
                 return output;
             }

@@ -3,7 +3,6 @@ package io.stratagraph.query.execution;
 import io.stratagraph.query.plan.PlanNode.Dedup;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a plan or child plan: its invocations, its loop counters, and the memory that its operators hold. */
@@ -29,7 +28,7 @@ final class Scope {
     /** The scope whose lifetime a {@code dedup} in this one has: the outermost that has the same invocations. */
     private final Scope stateOwner;
 
-    private @Nullable IdentityHashMap<Dedup, Set<Object>> seenKeys;
+    private @Nullable IdentityHashMap<Dedup, SeenKeys> seenKeys;
     /** The invocations for which the plan runs; null for all. */
     private @Nullable BitSet activeInvocations;
     /** Includes the bytes of all open descendants. */
@@ -97,7 +96,7 @@ final class Scope {
     }
 
     /** Returns the keys that {@code node} has passed in earlier iterations, or else {@code emptySet} for all later ones. */
-    Set<Object> shareKeys(Dedup node, Set<Object> emptySet) {
+    SeenKeys shareKeys(Dedup node, SeenKeys emptySet) {
         if (seenKeys == null) {
             seenKeys = new IdentityHashMap<>(2);
         }

@@ -140,7 +140,7 @@ final class WindowOperator implements Operator {
 
     private boolean needsMoreRows(Demand demand) {
         return !scope.context.isMutating()
-                && pendingRows.findVertexId(pendingRows.size() - 1) != null
+                && pendingRows.isVertex(pendingRows.size() - 1)
                 && pendingRows.size() < step.getMaxWindowSize(false) / 2
                 && (windowSize > 0 || pendingRows.size() < FIRST_JOINED_ROW_COUNT)
                 && !demand.isBounded(pendingRows.getInvocation(pendingRows.size() - 1));
@@ -177,12 +177,14 @@ final class WindowOperator implements Operator {
             window = isBounded ? batch.retainRows(index -> !demand.isSatisfied(batch.getInvocation(index))) : batch;
             position = batch.size();
         } else {
-            window = new TraverserBatch(Math.min(maxSize, batch.size() - start));
-            for (; position < batch.size() && window.size() < maxSize; position++) {
+            int[] rows = new int[Math.min(maxSize, batch.size() - start)];
+            int windowCount = 0;
+            for (; position < batch.size() && windowCount < maxSize; position++) {
                 if (!demand.isSatisfied(batch.getInvocation(position))) {
-                    window.addCopy(batch, position);
+                    rows[windowCount++] = position;
                 }
             }
+            window = batch.selectRows(rows, windowCount);
         }
         retryPosition = isBounded && window.size() > 1 ? start : -1;
         return window;

@@ -2,6 +2,7 @@ package io.stratagraph.front.server.driver;
 
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.value.Dates;
+import io.stratagraph.query.plan.value.VertexMap;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -23,6 +24,7 @@ import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.Tree;
+import org.apache.tinkerpop.gremlin.structure.T;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -138,12 +140,25 @@ public final class MapKeyCheck {
     }
 
     private void checkResults(@Nullable List<?> results) {
-        ResultParts.forEachPart(results, part -> {
-            // A tree is written as a list of pairs.
-            if (part instanceof Map<?, ?> map && map.size() > 1 && !(map instanceof Tree)) {
-                checkKeys(map.keySet());
+        for (Object result : results == null ? List.of() : results) {
+            if (!(result instanceof VertexMap map) || mayConfuseTokens(map)) {
+                ResultParts.forEachPart(result, this::checkPart);
             }
-        });
+        }
+    }
+
+    /** The other keys are strings, and no value has a map. */
+    private static boolean mayConfuseTokens(VertexMap map) {
+        return map.hasTokens()
+                && (map.getProperties().containsKey(T.id.name())
+                        || map.getProperties().containsKey(T.label.name()));
+    }
+
+    private void checkPart(Object part) {
+        // A tree is written as a list of pairs.
+        if (part instanceof Map<?, ?> map && map.size() > 1 && !(map instanceof Tree)) {
+            checkKeys(map.keySet());
+        }
     }
 
     private void checkKeys(Set<?> keys) {

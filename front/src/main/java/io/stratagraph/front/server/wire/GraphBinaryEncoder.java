@@ -1,9 +1,15 @@
 package io.stratagraph.front.server.wire;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.stratagraph.front.server.driver.DriverProfile;
 import io.stratagraph.front.server.driver.WireDates;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.typed.ValueCodec;
+import io.stratagraph.model.graph.EncodedProperties;
+import io.stratagraph.query.plan.value.VertexMap;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -29,6 +35,9 @@ final class GraphBinaryEncoder extends GraphBinaryWriter {
     private static final NettyBufferFactory BUFFER_FACTORY = new NettyBufferFactory();
     private static final int PRESENT = 0;
     private static final int ABSENT = 1;
+
+    private static final byte[] ID_TOKEN = encodeToken(T.id);
+    private static final byte[] LABEL_TOKEN = encodeToken(T.label);
 
     private final ByteBuf output;
     private final DriverProfile driver;
@@ -77,6 +86,10 @@ final class GraphBinaryEncoder extends GraphBinaryWriter {
     }
 
     private void writeQualifiedValue(@Nullable Object result) throws IOException {
+        if (result instanceof VertexMap map) {
+            writeVertexMap(map);
+            return;
+        }
         Object value = driver.toReadableValue(result);
         switch (value) {
             case null -> output.writeByte(DataType.UNSPECIFIED_NULL.getCode()).writeByte(ABSENT);
@@ -89,10 +102,8 @@ final class GraphBinaryEncoder extends GraphBinaryWriter {
             case Integer number -> writeHeader(DataType.INT).writeInt(number);
             case Double number -> writeHeader(DataType.DOUBLE).writeDouble(number);
             case Boolean flag -> writeHeader(DataType.BOOLEAN).writeBoolean(flag);
-            case T token -> {
-                writeHeader(DataType.T);
-                writeQualifiedValue(token.name());
-            }
+            case T token ->
+                output.writeBytes(token == T.id ? ID_TOKEN : token == T.label ? LABEL_TOKEN : encodeToken(token));
             case Map<?, ?> map
             when !(map instanceof Tree) -> {
                 writeHeader(DataType.MAP);
@@ -116,6 +127,42 @@ final class GraphBinaryEncoder extends GraphBinaryWriter {
             }
             default -> super.write(value, BUFFER_FACTORY.create(output));
         }
+    }
+
+    /** Copies the keys and the strings from the stored row. */
+    private void writeVertexMap(VertexMap map) throws IOException {
+        writeHeader(DataType.MAP).writeInt(map.size());
+        if (map.hasTokens()) {
+            output.writeBytes(ID_TOKEN);
+            writeQualifiedValue(map.getId().toValue());
+            output.writeBytes(LABEL_TOKEN);
+            writeQualifiedValue(map.getLabel());
+        }
+        for (EncodedProperties.Cursor property = map.getProperties().openCursor(); property.next(); ) {
+            ByteReader reader = property.getReader();
+            writeUtf8(reader.getBuffer(), property.getKeyOffset(), property.getKeyLength());
+            if (map.hasValueLists()) {
+                writeHeader(DataType.LIST).writeInt(1);
+            }
+            int length = ValueCodec.tryReadStringLength(reader);
+            if (length >= 0) {
+                writeUtf8(reader.getBuffer(), reader.skip(length), length);
+            } else {
+                writeQualifiedValue(ValueCodec.INSTANCE.decode(reader));
+            }
+        }
+    }
+
+    private void writeUtf8(byte[] bytes, int offset, int length) {
+        writeHeader(DataType.STRING).writeInt(length).writeBytes(bytes, offset, length);
+    }
+
+    private static byte[] encodeToken(T token) {
+        GraphBinaryEncoder encoder = new GraphBinaryEncoder(Unpooled.buffer(), DriverProfile.UNKNOWN);
+        encoder.writeHeader(DataType.T);
+        encoder.writeHeader(DataType.STRING);
+        encoder.writeString(token.name());
+        return ByteBufUtil.getBytes(encoder.output);
     }
 
     private ByteBuf writeHeader(DataType type) {

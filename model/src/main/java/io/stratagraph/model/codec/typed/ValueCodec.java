@@ -82,13 +82,36 @@ public final class ValueCodec implements Codec<Object> {
 
     /** Advances {@code reader} past one value. The common types allocate nothing. */
     public static void skipValue(ByteReader reader) {
-        int tag = reader.readByte();
+        skipPayload(reader, reader.readByte());
+    }
+
+    private static void skipPayload(ByteReader reader, int tag) {
         switch (tag) {
+            case FALSE, TRUE -> {}
             case INT, LONG, DATE -> reader.readSignedVarLong();
             case DOUBLE -> reader.skip(Double.BYTES);
             case STRING, BINARY -> reader.skip(reader.readVarInt());
             default -> readPayload(reader, tag, 0);
         }
+    }
+
+    /** Advances {@code reader} past a value that is no collection, map or binary data. Otherwise it returns false, at any position. */
+    public static boolean trySkipScalar(ByteReader reader) {
+        int tag = reader.readByte();
+        if (tag >= BINARY) {
+            return false;
+        }
+        skipPayload(reader, tag);
+        return true;
+    }
+
+    /** Advances {@code reader} to the UTF-8 bytes of the next value and returns their count, or returns -1 if that is no string. */
+    public static int tryReadStringLength(ByteReader reader) {
+        if (!reader.hasRemaining() || reader.getBuffer()[reader.getPosition()] != STRING) {
+            return -1;
+        }
+        reader.skip(1);
+        return reader.readVarInt();
     }
 
     @SuppressWarnings("JavaUtilDate") // 3.7 drivers send Date and expect it back.

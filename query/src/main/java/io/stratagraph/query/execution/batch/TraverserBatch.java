@@ -1,6 +1,7 @@
 package io.stratagraph.query.execution.batch;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.IdList;
 import io.stratagraph.query.plan.value.Values;
 import io.stratagraph.query.plan.value.VertexValue;
 import java.util.ArrayDeque;
@@ -17,8 +18,16 @@ public final class TraverserBatch {
     /** The size at which an operator that multiplies rows passes its output on. */
     public static final int MAX_SIZE = 4096;
 
-    /** A vertex stays an {@link ElementId} until a step asks for it as a value; moves, tests and counts do not. */
+    private static final @Nullable Object[] NO_VALUES = {};
+
+    /**
+     * A vertex stays an {@link ElementId} until a step asks for it as a value; moves, tests and counts do not. With {@code ids}, the
+     * array is empty until its first use, and null stands for the row's id.
+     */
     private @Nullable Object[] values;
+
+    /** The vertex of every row, or null. A batch that has this column takes no further row. */
+    private @Nullable IdList ids;
     /** The input of the enclosing child plan from which each row descends; 0 by default. */
     private int @Nullable [] invocations;
     /** The number of equal traversers that each row stands for; 1 by default. */
@@ -29,13 +38,34 @@ public final class TraverserBatch {
     private int size;
 
     public TraverserBatch(int capacity) {
-        values = new Object[capacity];
+        values = capacity == 0 ? NO_VALUES : new Object[capacity];
     }
 
     public static TraverserBatch of(Row row) {
         TraverserBatch batch = new TraverserBatch(1);
         batch.addRow(row);
         return batch;
+    }
+
+    /** Returns one traverser of invocation 0 at each of {@code ids}, which must not change afterwards. */
+    public static TraverserBatch ofIds(IdList ids) {
+        TraverserBatch batch = new TraverserBatch(0);
+        batch.ids = ids;
+        batch.size = ids.size();
+        return batch;
+    }
+
+    /**
+     * Returns the results of a step to {@code ids} from this batch, which must have no paths.
+     *
+     * @param sourceRows has the index of the row from which each result descends. It may be null if this batch {@link #hasOnlyValues}
+     */
+    public TraverserBatch moveToIds(IdList newIds, int @Nullable [] sourceRows) {
+        TraverserBatch output = ofIds(newIds);
+        if (sourceRows != null) {
+            output.gatherHistory(this, sourceRows);
+        }
+        return output;
     }
 
     public int size() {
@@ -51,7 +81,7 @@ public final class TraverserBatch {
     }
 
     public @Nullable Object getValue(int index) {
-        if (values[index] instanceof ElementId id) {
+        if (getStoredValue(index) instanceof ElementId id) {
             values[index] = new VertexValue(id);
         }
         return values[index];
@@ -59,21 +89,37 @@ public final class TraverserBatch {
 
     /** Returns the id of the row's value, or null if that is not a vertex. */
     public @Nullable ElementId findVertexId(int index) {
-        Object value = values[index];
+        Object value = getStoredValue(index);
         return value instanceof ElementId id ? id : value instanceof VertexValue vertex ? vertex.getId() : null;
     }
 
-    /** Returns the ids of all values, or null if one is not a vertex. */
-    public @Nullable List<ElementId> findVertexIds() {
-        ElementId[] ids = new ElementId[size];
+    /** Returns the ids of all values, or null if one is not a vertex. The caller must not change them. */
+    public @Nullable IdList findVertexIds() {
+        if (ids != null || (size > 0 && findVertexId(0) == null)) {
+            return ids;
+        }
+        IdList found = new IdList(size);
         for (int index = 0; index < size; index++) {
             ElementId id = findVertexId(index);
             if (id == null) {
                 return null;
             }
-            ids[index] = id;
+            found.add(id);
         }
-        return Arrays.asList(ids);
+        return found;
+    }
+
+    /** Returns the ids of the rows if all are vertices that no step has asked for as values, or else null. */
+    public @Nullable IdList findBareIds() {
+        return values.length == 0 ? ids : null;
+    }
+
+    public boolean isVertex(int index) {
+        return ids != null || findVertexId(index) != null;
+    }
+
+    public boolean hasPaths() {
+        return paths != null;
     }
 
     public int getInvocation(int index) {
@@ -127,7 +173,7 @@ public final class TraverserBatch {
     }
 
     public void addCopy(TraverserBatch source, int index, int invocation, long bulk) {
-        addRow(source.values[index], invocation, bulk, source.getPath(index), source.getSack(index));
+        addRow(source.getStoredValue(index), invocation, bulk, source.getPath(index), source.getSack(index));
     }
 
     /** Adds the results of a step from row {@code index} of {@code source} to the {@code items} in [start, end). */
@@ -173,30 +219,36 @@ public final class TraverserBatch {
 
     public void addRow(
             @Nullable Object value, int invocation, long bulk, @Nullable PathNode path, @Nullable Object sack) {
-        if (size == values.length) {
+        if (size >= values.length) {
             growColumns(2 * size + 4);
         }
         values[size] = value;
+        setHistory(size, values.length, invocation, bulk, path, sack);
+        size++;
+    }
+
+    /** The rows must be set in order. {@code capacity} is the length of a new column. */
+    private void setHistory(
+            int index, int capacity, int invocation, long bulk, @Nullable PathNode path, @Nullable Object sack) {
         if (invocation != 0) {
-            invocations = invocations == null ? new int[values.length] : invocations;
-            invocations[size] = invocation;
+            invocations = invocations == null ? new int[capacity] : invocations;
+            invocations[index] = invocation;
         }
         if (bulks == null && bulk != 1) {
-            bulks = new long[values.length];
-            Arrays.fill(bulks, 0, size, 1);
+            bulks = new long[capacity];
+            Arrays.fill(bulks, 0, index, 1);
         }
         if (bulks != null) {
-            bulks[size] = bulk;
+            bulks[index] = bulk;
         }
         if (path != null) {
-            paths = paths == null ? new PathNode[values.length] : paths;
-            paths[size] = path;
+            paths = paths == null ? new PathNode[capacity] : paths;
+            paths[index] = path;
         }
         if (sack != null) {
-            sacks = sacks == null ? new Object[values.length] : sacks;
-            sacks[size] = sack;
+            sacks = sacks == null ? new Object[capacity] : sacks;
+            sacks[index] = sack;
         }
-        size++;
     }
 
     /** Copies row {@code index} to the last of {@code batches}, or to a new one if that is full. */
@@ -213,7 +265,8 @@ public final class TraverserBatch {
             return this;
         }
         TraverserBatch inputs = new TraverserBatch(0);
-        inputs.values = values;
+        inputs.values = getValues();
+        inputs.ids = ids;
         inputs.paths = paths;
         inputs.sacks = sacks;
         inputs.size = size;
@@ -231,23 +284,56 @@ public final class TraverserBatch {
         if (passedCount == size) {
             return this;
         }
-        TraverserBatch output = new TraverserBatch(size - 1);
-        if (hasOnlyValues()) {
-            System.arraycopy(values, 0, output.values, 0, passedCount);
-            output.size = passedCount;
-            for (int index = passedCount + 1; index < size; index++) {
-                if (test.test(index)) {
-                    output.values[output.size++] = values[index];
-                }
+        int[] rows = new int[size - 1];
+        Arrays.setAll(rows, index -> index);
+        int rowCount = passedCount;
+        for (int index = passedCount + 1; index < size; index++) {
+            if (test.test(index)) {
+                rows[rowCount++] = index;
             }
-            return output;
+        }
+        return selectRows(rows, rowCount);
+    }
+
+    /** Returns the rows in [{@code start}, {@code end}). */
+    public TraverserBatch sliceRows(int start, int end) {
+        int[] rows = new int[end - start];
+        Arrays.setAll(rows, index -> start + index);
+        return selectRows(rows, rows.length);
+    }
+
+    /** Returns the rows whose indexes are the first {@code rowCount} of {@code rows}. */
+    public TraverserBatch selectRows(int[] rows, int rowCount) {
+        TraverserBatch output = new TraverserBatch(values.length == 0 ? 0 : rowCount);
+        output.size = rowCount;
+        for (int index = 0; index < output.values.length; index++) {
+            output.values[index] = values[rows[index]];
+        }
+        if (ids != null) {
+            output.ids = new IdList(rowCount);
+            for (int index = 0; index < rowCount; index++) {
+                output.ids.addId(ids, rows[index]);
+            }
+        }
+        output.gatherHistory(this, rows);
+        return output;
+    }
+
+    /** Sets all columns but the values to those of {@code source} at {@code rows}. */
+    private void gatherHistory(TraverserBatch source, int[] rows) {
+        if (source.hasOnlyValues()) {
+            return;
         }
         for (int index = 0; index < size; index++) {
-            if (index < passedCount || (index > passedCount && test.test(index))) {
-                output.addCopy(this, index);
-            }
+            int row = rows[index];
+            setHistory(
+                    index,
+                    size,
+                    source.getInvocation(row),
+                    source.getBulk(row),
+                    source.getPath(row),
+                    source.getSack(row));
         }
-        return output;
     }
 
     /** Returns whether every row is one traverser of invocation 0, without a path or a sack. */
@@ -255,7 +341,25 @@ public final class TraverserBatch {
         return invocations == null && bulks == null && paths == null && sacks == null;
     }
 
+    private @Nullable Object[] getValues() {
+        if (values.length < size) {
+            values = new Object[size];
+        }
+        return values;
+    }
+
+    /** Returns the value, or the id of a vertex that is no value yet. */
+    private @Nullable Object getStoredValue(int index) {
+        if (ids != null && getValues()[index] == null) {
+            values[index] = ids.get(index);
+        }
+        return values[index];
+    }
+
     private void growColumns(int capacity) {
+        if (ids != null) {
+            throw new IllegalStateException("Cannot add a row to a column of ids with size=" + size);
+        }
         values = Arrays.copyOf(values, capacity);
         invocations = invocations == null ? null : Arrays.copyOf(invocations, capacity);
         bulks = bulks == null ? null : Arrays.copyOf(bulks, capacity);

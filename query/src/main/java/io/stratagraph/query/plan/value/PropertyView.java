@@ -2,6 +2,7 @@ package io.stratagraph.query.plan.value;
 
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.EncodedProperties;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
 import java.util.Collection;
@@ -40,7 +41,15 @@ public enum PropertyView {
                     values.forEach(value -> output.accept(value.value()));
                 }
             }
-            case VALUE_MAP, TOKEN_VALUE_MAP, ELEMENT_MAP -> output.accept(createMap(vertex, keys));
+            case VALUE_MAP, TOKEN_VALUE_MAP, ELEMENT_MAP ->
+                output.accept(
+                        vertex.properties() instanceof EncodedProperties properties
+                                ? new VertexMap(
+                                        this,
+                                        vertex.id(),
+                                        vertex.label(),
+                                        keys.isEmpty() ? properties : properties.selectKeys(keys))
+                                : createMap(vertex, keys));
         }
     }
 
@@ -69,7 +78,7 @@ public enum PropertyView {
         }
     }
 
-    private Map<Object, Object> createMap(VertexRecord vertex, List<String> keys) {
+    Map<Object, Object> createMap(VertexRecord vertex, List<String> keys) {
         Map<Object, Object> map = this == VALUE_MAP ? new LinkedHashMap<>() : createTokenMap(vertex);
         for (String key : selectKeys(keys, vertex.properties())) {
             List<PropertyValue> values = vertex.getValues(key);

@@ -124,7 +124,7 @@ public final class Values {
     public static void markCharged(@Nullable Object value) {
         if (value instanceof EdgeValue edge) {
             edge.markCharged();
-        } else if (!(value instanceof Number) && value instanceof Map<?, ?> map) {
+        } else if (!(value instanceof Number || value instanceof VertexMap) && value instanceof Map<?, ?> map) {
             map.forEach((_, member) -> markCharged(member));
         }
     }
@@ -144,6 +144,9 @@ public final class Values {
         }
         if (depth > MAX_NESTING_DEPTH) {
             throw QueryLimits.newLimitError("nesting levels in a result", MAX_NESTING_DEPTH);
+        }
+        if (value instanceof VertexMap map) {
+            return map.estimateBytes();
         }
         if (value instanceof ProjectedMap map) {
             long byteCount = ENTRY_BYTES + map.getKeyLength();
