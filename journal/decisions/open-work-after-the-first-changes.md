@@ -28,7 +28,7 @@ What the first changes after 0.3.0 left open, and the traps that they uncovered.
 
 ## Failures
 
-- A counter takes about three round trips per contending lane. Increments with an `idempotencyKey` still commit one at a time.
+- A counter takes about three round trips per contending lane.
 - While any call of a lane waits for a leader, every old request leaves the load count, so only the memory limit bounds a second overload.
 - Followers no longer rescan a grown partition into their cache. The p99 after a failover that follows minutes of writes is not measured.
 - With default sizes, `fault-run --upgrade-from` wrote a history of 1.9 GB on a busy host, whose check had not ended after 9 minutes.

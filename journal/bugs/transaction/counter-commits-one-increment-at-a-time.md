@@ -38,6 +38,12 @@ Cancelled and expired requests leave the queue without a turn.
 | Refusing by the measured rate | After a quiet period it equals the arrival rate, so a burst would be refused although one batch takes it |
 | Forwarding all requests of a vertex to one lane | The only way to a latency that is independent of the lane count. A queued request is a closure, so forwarding belongs before compilation |
 
+## Idempotency keys
+
+Such requests shared no batch, because a transaction does not read its own claims, and would apply two copies of one request. Now only a second request with the same key waits for the next batch, and
+the claims are read in the batch's first round trip. With 4 lanes, 20 ms and every tenth request sent three times, all 7,200 succeed with a p99 of 1,079 ms, and each key is applied once.
+
 ## What remains
 
-Latency is up to three round trips per contending lane. Requests with an `idempotencyKey` or a timeout under 500 ms still commit one per turn.
+Latency is up to three round trips per contending lane: the p99 is 3.1 s with 48 lanes. Shortening a turn cannot change that order. The lock's holder would have to run the requests of the other lanes, which
+needs their bytes and their responses to pass through the leader, since front servers do not call each other. Requests with a timeout under 500 ms still commit one per turn.

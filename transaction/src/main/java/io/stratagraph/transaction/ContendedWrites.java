@@ -3,6 +3,7 @@ package io.stratagraph.transaction;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.query.EdgeRanges;
 import io.stratagraph.protocol.cluster.ClusterView;
@@ -64,6 +65,9 @@ final class ContendedWrites {
 
         /** Returns false if the request needs a transaction of its own. */
         boolean isCombinable();
+
+        @Nullable
+        ClaimKey findIdempotencyClaim();
 
         /** Returns the default options if the request is combinable. */
         WriteOptions getOptions();
@@ -319,12 +323,14 @@ final class ContendedWrites {
             return entry.request.getContext().getCancellation() != null || getRemainingNanos(entry) <= 0;
         }
 
+        /** A transaction does not read its own idempotency claims, so a second request with the same key stays queued. */
         private List<Entry> takeBatch() {
             Object group = wasLastBatchGrouped && entries.stream().anyMatch(entry -> entry.group == null)
                     ? null
                     : entries.getFirst().group;
             wasLastBatchGrouped = group != null;
             List<Entry> batch = new ArrayList<>();
+            Set<ClaimKey> claims = new HashSet<>();
             for (Iterator<Entry> queued = entries.iterator(); queued.hasNext() && batch.size() < MAX_BATCH_SIZE; ) {
                 Entry entry = queued.next();
                 if (Objects.equals(entry.group, group)
@@ -333,8 +339,11 @@ final class ContendedWrites {
                     if (!batch.isEmpty() && !(canShareBatch(batch.getFirst()) && canShareBatch(entry))) {
                         break;
                     }
-                    batch.add(entry);
-                    queued.remove();
+                    ClaimKey claim = entry.request.findIdempotencyClaim();
+                    if (claim == null || claims.add(claim)) {
+                        batch.add(entry);
+                        queued.remove();
+                    }
                 }
             }
             return batch;
@@ -392,21 +401,26 @@ final class ContendedWrites {
                 if (error == null) {
                     transaction.getContext().setUserName(entries.getFirst().getUserName());
                     // After a failure, each request reads for itself and gets its own error.
-                    transaction
-                            .getWriteState()
-                            .cache()
-                            .prefetchForBatch(queue.vertex, entries.stream().map(Entry::expectedVertices))
-                            .whenComplete((_, _) -> {
-                                long nowNanos = loop.getNanos();
-                                closeNanos =
-                                        nowNanos + Math.clamp(nowNanos - startNanos, MIN_RUN_NANOS, MAX_REQUEST_NANOS);
-                                runNextRequest(transaction);
-                            });
+                    prefetchReads(transaction.getWriteState().cache()).whenComplete((_, _) -> {
+                        long nowNanos = loop.getNanos();
+                        closeNanos = nowNanos + Math.clamp(nowNanos - startNanos, MIN_RUN_NANOS, MAX_REQUEST_NANOS);
+                        runNextRequest(transaction);
+                    });
                 } else {
                     releaseLock.run();
                     entries.forEach(entry -> entry.request.handleFailure(Futures.unwrap(error)));
                 }
             });
+        }
+
+        private CompletableFuture<Void> prefetchReads(SnapshotCache cache) {
+            List<ClaimKey> claims = entries.stream()
+                    .map(entry -> entry.request.findIdempotencyClaim())
+                    .filter(Objects::nonNull)
+                    .toList();
+            return CompletableFuture.allOf(
+                    cache.prefetchForBatch(queue.vertex, entries.stream().map(Entry::expectedVertices)),
+                    cache.readClaims(claims));
         }
 
         /** Plans the commit after each request, so that none is excused from a constraint by a later one. */

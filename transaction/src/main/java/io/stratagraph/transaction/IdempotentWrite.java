@@ -35,6 +35,10 @@ final class IdempotentWrite<T> implements Function<GraphTransaction, Completable
         this.body = body;
     }
 
+    ClaimKey getKey() {
+        return key;
+    }
+
     @Override
     public CompletableFuture<T> apply(GraphTransaction transaction) {
         WriteState state = transaction.getWriteState();

@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.query.SearchCondition;
@@ -499,10 +500,14 @@ public final class TransactionManager {
             return context;
         }
 
-        /** A transaction does not read its own idempotency claims, so two copies of a request must not share one. */
         @Override
         public boolean isCombinable() {
-            return !isIdempotent && options.equals(WriteOptions.DEFAULT);
+            return options.equals(WriteOptions.DEFAULT);
+        }
+
+        @Override
+        public @Nullable ClaimKey findIdempotencyClaim() {
+            return body instanceof IdempotentWrite<T> write ? write.getKey() : null;
         }
 
         @Override

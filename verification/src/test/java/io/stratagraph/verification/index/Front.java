@@ -10,6 +10,7 @@ import io.stratagraph.front.admin.schema.IndexNotices;
 import io.stratagraph.front.admin.schema.IndexUpgrader;
 import io.stratagraph.front.admin.schema.SchemaStore;
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.Operator;
@@ -40,6 +41,7 @@ import io.stratagraph.simulation.Simulation;
 import io.stratagraph.transaction.AbortedException;
 import io.stratagraph.transaction.GraphReader;
 import io.stratagraph.transaction.GraphTransaction;
+import io.stratagraph.transaction.IdempotencyKey;
 import io.stratagraph.transaction.SearchRefreshPolicy;
 import io.stratagraph.transaction.TransactionManager;
 import io.stratagraph.transaction.VertexSearch;
@@ -238,6 +240,15 @@ public final class Front {
             WriteOptions options, Function<GraphTransaction, CompletableFuture<T>> body) {
         return startOperation(
                 () -> transactions.runWrite(transactions.createContext(getDeadlineNanos()), options, body));
+    }
+
+    public CompletableFuture<Long> startTransactionOnce(
+            String idempotencyKey, Function<GraphTransaction, CompletableFuture<Long>> body) {
+        return startOperation(() -> transactions.runWriteOnce(
+                getDeadlineNanos(),
+                new IdempotencyKey(idempotencyKey, List.of("write")),
+                Codecs.forType(Long.class),
+                body));
     }
 
     /** Starts a transaction as {@code g.tx()} does. */

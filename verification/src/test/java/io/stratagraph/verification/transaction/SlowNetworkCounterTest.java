@@ -14,7 +14,11 @@ import io.stratagraph.verification.index.Front;
 import io.stratagraph.verification.index.IndexCluster;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -22,6 +26,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Increments one counter 1,000 times per simulated second, with a delay on every link. */
 @Tag("slow")
@@ -48,7 +53,45 @@ class SlowNetworkCounterTest {
         assertThat(results)
                 .isEqualTo(LongStream.rangeClosed(1, REQUEST_COUNT).boxed().toList());
         assertThat(successLatencies.get(REQUEST_COUNT * 99 / 100))
-                .isLessThan(Duration.ofMillis((4L * laneCount + 8) * roundTripMillis));
+                .isLessThan(computeMaxLatency(laneCount, roundTripMillis));
+    }
+
+    /** Every tenth increment is also sent to the same lane again, and to a random one. Each copy takes a batch of its own. */
+    @Test
+    void batchesIncrementsWithIdempotencyKeysAndAppliesEachOnce() {
+        List<Front> lanes = startLanes(4, 20);
+        Map<String, Set<Long>> resultsByKey = new HashMap<>();
+        int requestCount = 0;
+        for (int index = 0; index < REQUEST_COUNT; index++) {
+            String key = "increment" + index;
+            Front first = drawLane(lanes);
+            for (Front lane : index % 10 == 0 ? List.of(first, first, drawLane(lanes)) : List.of(first)) {
+                requestCount++;
+                simulation.schedule(
+                        Duration.ofMillis(index).toNanos(),
+                        () -> recordOutcome(lane.startTransactionOnce(key, SlowNetworkCounterTest::incrementCounter))
+                                .thenAccept(resultsByKey.computeIfAbsent(key, _ -> new HashSet<>())::add));
+            }
+        }
+
+        waitForOutcomes(requestCount);
+
+        assertThat(errors).isEmpty();
+        assertThat(resultsByKey.values()).allMatch(values -> values.size() == 1);
+        assertThat(results.stream().distinct().toList())
+                .isEqualTo(LongStream.rangeClosed(1, REQUEST_COUNT).boxed().toList());
+        assertThat(successLatencies.get(requestCount * 99 / 100))
+                .isLessThan(computeMaxLatency(4, 20).multipliedBy(3));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Each lane takes the lock in turn; see docs/known-issues.md",
+            withExceptions = AssertionError.class)
+    void commitsWithinASecondThroughManyLanes() {
+        runIncrements(startLanes(48, 20), WriteOptions.DEFAULT);
+
+        assertThat(successLatencies.get(results.size() * 99 / 100)).isLessThan(Duration.ofSeconds(1));
     }
 
     /** A request with options of its own shares no batch, so the counter takes 17 a second. */
@@ -78,6 +121,10 @@ class SlowNetworkCounterTest {
         assertThat(increment).isCompleted();
     }
 
+    private static Duration computeMaxLatency(int laneCount, int roundTripMillis) {
+        return Duration.ofMillis((4L * laneCount + 8) * roundTripMillis);
+    }
+
     private List<Front> startLanes(int laneCount, int roundTripMillis) {
         List<Front> lanes = IntStream.range(0, laneCount)
                 .mapToObj(_ -> cluster.addFront(false))
@@ -93,18 +140,28 @@ class SlowNetworkCounterTest {
     /** Fills the result lists, in ascending order. */
     private void runIncrements(List<Front> lanes, WriteOptions options) {
         for (int millis = 0; millis < REQUEST_COUNT; millis++) {
-            Front lane = lanes.get(simulation.getRandom().nextInt(lanes.size()));
-            simulation.schedule(Duration.ofMillis(millis).toNanos(), () -> startIncrement(lane, options));
+            Front lane = drawLane(lanes);
+            simulation.schedule(
+                    Duration.ofMillis(millis).toNanos(),
+                    () -> recordOutcome(lane.startTransaction(options, SlowNetworkCounterTest::incrementCounter)));
         }
-        simulation.runUntil(() -> results.size() + errors.size() == REQUEST_COUNT);
+        waitForOutcomes(REQUEST_COUNT);
+    }
+
+    private Front drawLane(List<Front> lanes) {
+        return lanes.get(simulation.getRandom().nextInt(lanes.size()));
+    }
+
+    private void waitForOutcomes(int requestCount) {
+        simulation.runUntil(() -> results.size() + errors.size() == requestCount);
         results.sort(null);
         successLatencies.sort(null);
         failureLatencies.sort(null);
     }
 
-    private void startIncrement(Front lane, WriteOptions options) {
+    private CompletableFuture<Long> recordOutcome(CompletableFuture<Long> increment) {
         long startNanos = simulation.getNanos();
-        lane.startTransaction(options, SlowNetworkCounterTest::incrementCounter).whenComplete((value, error) -> {
+        return increment.whenComplete((value, error) -> {
             Duration latency = Duration.ofNanos(simulation.getNanos() - startNanos);
             if (error == null) {
                 results.add(value);
