@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
  *
  * <p>One iteration reads the sockets, runs due timers and plain tasks, runs a quantum of each foreground {@link WorkClass},
  * runs the {@link #runBeforeFlush} tasks and sends the frames that are due. A quantum of background work follows. Only {@link
- * #execute(Runnable)}, {@link #getNanos} and {@link #getCpuNanos} may be called from another thread.
+ * #execute(Runnable)}, {@link #getNanos}, {@link #getCpuNanos} and {@link #getBusyNanos} may be called from another thread.
  */
 public interface EventLoop extends Executor {
     /** Returns monotonic nanoseconds from an arbitrary origin. The value may jump forward and its rate may be wrong. */
@@ -21,6 +21,11 @@ public interface EventLoop extends Executor {
 
     /** Returns the CPU time that the loop has used. Thread-safe. */
     long getCpuNanos();
+
+    /** Returns the time that the loop has spent on tasks, which includes waiting for a core but not waking up. Thread-safe. */
+    default long getBusyNanos() {
+        return getCpuNanos();
+    }
 
     /** Queues {@code task}. Tasks run in submission order. Thread-safe. */
     @Override

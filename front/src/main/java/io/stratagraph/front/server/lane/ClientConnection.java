@@ -1,5 +1,6 @@
 package io.stratagraph.front.server.lane;
 
+import java.util.LinkedHashMap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -63,6 +64,8 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter impleme
     private final ServerLane lane;
     private final List<ServerLane> allLanes;
     private final OutputBacklog backlog;
+    private final RequestSource ownSource;
+    private final Map<RequestDispatcher, RequestSource> sourcesOnOtherLanes = new LinkedHashMap<>();
     private final RequestIntake intake = new RequestIntake(this);
     private final CommitFailureGuard commitGuard = new CommitFailureGuard();
 
@@ -88,6 +91,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter impleme
         this.allLanes = allLanes;
         this.channel = channel;
         this.lane = lane;
+        this.ownSource = new RequestSource(channel);
         this.backlog = new OutputBacklog(
                 lane.loop(),
                 lane.memory(),
@@ -130,18 +134,15 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter impleme
         isWebSocket = true;
     }
 
-    /** Counts {@code request}, and cancels it if the connection closes. */
-    void addRequest(ActiveRequest request) {
-        request.setChannel(channel);
-        changeRequestCount(1);
+    /** Returns the source of the queries that {@code runner} runs for this connection. */
+    RequestSource getSource(RequestDispatcher runner) {
+        return runner.equals(lane.dispatcher())
+                ? ownSource
+                : sourcesOnOtherLanes.computeIfAbsent(runner, _ -> new RequestSource(channel));
     }
 
     void changeRequestCount(int delta) {
         requestCount += delta;
-    }
-
-    int getRequestCount() {
-        return requestCount;
     }
 
     /** Records the start of an operator command or, with null, its end. */
@@ -257,11 +258,8 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter impleme
         if (operation != null) {
             operation.cancel(reason);
         }
-        for (ActiveRequest request : lane.dispatcher().listRequests()) {
-            if (channel.equals(request.getChannel())) {
-                request.getContext().cancel(reason);
-            }
-        }
+        lane.dispatcher().cancelQueries(channel, reason);
+        sourcesOnOtherLanes.keySet().forEach(runner -> runner.cancelQueries(channel, reason));
     }
 
     private void closeIfDrained(long drainStartNanos) {

@@ -1,5 +1,7 @@
 package io.stratagraph.front.server.lane;
 
+import io.stratagraph.front.server.scheduling.LaneSelector;
+import io.netty.channel.Channel;
 import io.netty.buffer.ByteBuf;
 import io.stratagraph.front.memory.MemoryCharges;
 import io.stratagraph.front.operation.AdminOperation;
@@ -77,7 +79,10 @@ public final class RequestDispatcher {
     private final AdmissionControl admission = new AdmissionControl();
 
     /** The connection that had the most requests in progress when it last sent one. */
-    private @Nullable ClientConnection busiestConnection;
+    private @Nullable RequestSource busiestSource;
+
+    /** Null until the first request, since the other lanes do not exist before. */
+    private @Nullable LaneSelector laneSelector;
 
     public RequestDispatcher(
             NodeRuntime runtime,
@@ -137,7 +142,7 @@ public final class RequestDispatcher {
     /** Returns the id of {@code message} if the caller must refuse it with {@link #OVERLOADED} instead of decoding it, or else null. */
     @Nullable
     public UUID refuseBeforeDecoding(ClientConnection connection, WireFormat format, ByteBuf message) {
-        int requestCount = countCompetingRequests(connection);
+        int requestCount = countCompetingRequests(connection.getSource(this));
         RequestSummary summary =
                 admission.isNearLimit(requestCount) && message.readableBytes() <= RequestIntake.LARGE_MESSAGE_BYTES
                         ? format.summarizeRequest(message)
@@ -225,12 +230,48 @@ public final class RequestDispatcher {
             sendError(responder, STOPPING);
             return;
         }
-        QueryRequest request = tryAdmitRequest(
-                countCompetingRequests(connection), login, compiler, responder, error -> sendError(responder, error));
+        RequestDispatcher runner = selectRunner(connection);
+        RequestSource source = connection.getSource(runner);
+        connection.changeRequestCount(1);
+        Consumer<@Nullable ClientError> listener = error -> {
+            connection.changeRequestCount(-1);
+            sendError(responder, error);
+        };
+        if (equals(runner)) {
+            startAlone(source, login, compiler, responder, listener);
+        } else {
+            metrics.recordForwarding();
+            Responder forwarder = new ForwardingResponder(responder, loop);
+            runner.loop.execute(() -> runner.startAlone(
+                    source, login, compiler, forwarder, error -> loop.execute(() -> listener.accept(error))));
+        }
+    }
+
+    private RequestDispatcher selectRunner(ClientConnection connection) {
+        List<ServerLane> lanes = connection.getAllLanes();
+        if (laneSelector == null) {
+            laneSelector = new LaneSelector(
+                    lanes.indexOf(connection.getLane()),
+                    lanes.size(),
+                    index -> lanes.get(index).loop().getBusyNanos(),
+                    loop.getNanos());
+        }
+        return lanes.get(laneSelector.selectLane(loop.getNanos(), loop.getRandom())).dispatcher();
+    }
+
+    /** Calls {@code listener} as {@link #startRequest} does. */
+    private void startAlone(
+            RequestSource source,
+            Login login,
+            RequestCompiler compiler,
+            Responder responder,
+            Consumer<@Nullable ClientError> listener) {
+        QueryRequest request = tryAdmitRequest(countCompetingRequests(source), login, compiler, responder, listener::accept);
         if (request == null) {
             return;
         }
-        connection.addRequest(request.state());
+        request.state().setChannel(source.channel);
+        source.requestCount++;
         startRequest(
                 request,
                 () -> {
@@ -238,9 +279,20 @@ public final class RequestDispatcher {
                     return executor.runAlone(request);
                 },
                 error -> {
-                    connection.changeRequestCount(-1);
-                    sendError(responder, error);
+                    source.requestCount--;
+                    listener.accept(error);
                 });
+    }
+
+    /** Cancels this lane's queries from {@code channel}, including those that the calling thread has passed to it. Thread-safe. */
+    void cancelQueries(Channel channel, StratagraphException reason) {
+        loop.execute(() -> {
+            for (ActiveRequest request : requests.listRequests()) {
+                if (channel.equals(request.getChannel())) {
+                    request.getContext().cancel(reason);
+                }
+            }
+        });
     }
 
     /** Cancels {@code request} and throws if the lane has no memory for its {@code message}. */
@@ -273,12 +325,11 @@ public final class RequestDispatcher {
     }
 
     /** Leaves out what the busiest connection has beyond this one, so that a client that floods the lane is refused alone. */
-    private int countCompetingRequests(ClientConnection connection) {
-        if (busiestConnection == null || connection.getRequestCount() > busiestConnection.getRequestCount()) {
-            busiestConnection = connection;
+    private int countCompetingRequests(RequestSource source) {
+        if (busiestSource == null || source.requestCount > busiestSource.requestCount) {
+            busiestSource = source;
         }
-        int excessCount =
-                busiestConnection.getRequestCount() - requests.getLongRunningCount() - connection.getRequestCount();
+        int excessCount = busiestSource.requestCount - requests.getLongRunningCount() - source.requestCount;
         return getForegroundCount() - Math.max(0, excessCount);
     }
 

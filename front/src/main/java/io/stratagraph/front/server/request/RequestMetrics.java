@@ -30,6 +30,7 @@ public final class RequestMetrics {
     private final Counter overloadCounter;
     private final Counter generalPathCounter;
     private final Counter templateCounter;
+    private final Counter forwardingCounter;
     private final MeterRegistry registry;
     private final long slowQueryNanos;
     private boolean hasLogged;
@@ -57,6 +58,9 @@ public final class RequestMetrics {
         this.templateCounter = Counter.builder("stratagraph.front.template.requests")
                 .description("Requests whose plan was bound from a template")
                 .register(registry);
+        this.forwardingCounter = Counter.builder("stratagraph.front.forwarded.requests")
+                .description("Requests that a busy lane passed to another lane")
+                .register(registry);
         // A metric without a series is not exported.
         getFallbackCounter(registry, "match");
         this.slowQueryNanos = slowQueryThreshold.toNanos();
@@ -76,6 +80,10 @@ public final class RequestMetrics {
 
     public void recordTemplateMatch() {
         templateCounter.increment();
+    }
+
+    public void recordForwarding() {
+        forwardingCounter.increment();
     }
 
     public void recordOverload() {
