@@ -9,21 +9,22 @@ import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
 /**
- * The single thread on which a node's protocol code runs, and its only source of time and randomness.
+ * Runs a node's protocol code, one task at a time, and is its only source of time and randomness. The thread may change between
+ * two iterations, so that code must not keep state in a thread-local variable.
  *
  * <p>One iteration reads the sockets, runs due timers and plain tasks, runs a quantum of each foreground {@link WorkClass},
  * runs the {@link #runBeforeFlush} tasks and sends the frames that are due. A quantum of background work follows. Only {@link
- * #execute(Runnable)}, {@link #getNanos}, {@link #getCpuNanos} and {@link #getBusyNanos} may be called from another thread.
+ * #execute(Runnable)}, {@link #getNanos}, {@link #getCpuNanos} and {@link #getIterationNanos} may be called from another thread.
  */
 public interface EventLoop extends Executor {
     /** Returns monotonic nanoseconds from an arbitrary origin. The value may jump forward and its rate may be wrong. */
     long getNanos();
 
-    /** Returns the CPU time that the loop has used. Thread-safe. */
+    /** Returns the CPU time of the loop's own thread, which may also run other loops or none. Thread-safe. */
     long getCpuNanos();
 
-    /** Returns the time that the loop has spent on tasks, which includes waiting for a core but not waking up. Thread-safe. */
-    default long getBusyNanos() {
+    /** Returns the time that the same thread has spent on tasks, which includes waiting for a core but not waking up. Thread-safe. */
+    default long getIterationNanos() {
         return getCpuNanos();
     }
 

@@ -70,6 +70,7 @@ final class NodeProcess {
                         "lane", dataDirectory, laneCount + (cacheOptions == null ? 0 : 1))
                 .getLoopRuntimes();
         List<NettyRuntime> lanes = List.copyOf(loops.subList(0, laneCount));
+        lanes.getFirst().startSharingThreads(laneCount);
         FrontCache cache = cacheOptions == null
                 ? null
                 : FrontCache.open(loops.getLast(), config, options.readPolicy(), cacheOptions)

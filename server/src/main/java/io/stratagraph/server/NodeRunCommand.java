@@ -83,8 +83,8 @@ public final class NodeRunCommand implements Callable<Integer> {
     @Option(
             names = "--lanes",
             paramLabel = "N",
-            description = "Event loops of a front server (default: half of the cores).")
-    private int laneCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+            description = "Event loops of a front server (default: half of the cores, but 3 of 4).")
+    private int laneCount = FrontLanes.computeLaneCount(Runtime.getRuntime().availableProcessors());
 
     @Option(
             names = "--storage-loops",

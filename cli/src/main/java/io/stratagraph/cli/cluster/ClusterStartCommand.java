@@ -155,7 +155,7 @@ final class ClusterStartCommand implements Callable<Integer> {
     private LocalCluster startNewCluster() throws IOException, InterruptedException {
         ClusterLayout layout;
         try {
-            int loopCount = NodeProcessBuilder.computeStorageLoopCount(
+            int loopCount = NodeProcessBuilder.computeLedPartitionCount(
                     frontCount, shape.getStorageCount(), shape.getIndexCount());
             layout = new ClusterLayout(
                     frontCount, shape.toShape(loopCount), basePort, memoryMebibytes << 20, nodeArguments);

@@ -2,6 +2,7 @@ package io.stratagraph.cli.cluster;
 
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.server.FrontLanes;
 import io.stratagraph.server.JvmOptions;
 import io.stratagraph.server.NodeMain;
 import io.stratagraph.server.StorageLoops;
@@ -37,6 +38,9 @@ final class NodeProcessBuilder {
     private static final double HEAP_SHARE = 0.65;
     private static final long MIN_NODE_BYTES = 192L << 20;
 
+    private static final long MIN_BYTES_PER_LANE = 160L << 20;
+    private static final long MIN_BYTES_PER_STORAGE_LOOP = 512L << 20;
+
     /** The default of glibc. With few arenas, the threads that load cache misses contend; see journal/decisions/data-larger-than-memory.md. */
     private static final int MALLOC_ARENAS_PER_CORE = 8;
 
@@ -53,12 +57,10 @@ final class NodeProcessBuilder {
         return directory.resolve("logs").resolve(nodeName + ".log");
     }
 
-    /** Returns the data loops for a storage node's share of the host. An index node counts half as much as another. */
-    static int computeStorageLoopCount(int frontCount, int storageCount, int indexCount) {
+    /** Returns how many partitions a new storage node should lead, for its share of the host. An index node counts half. */
+    static int computeLedPartitionCount(int frontCount, int storageCount, int indexCount) {
         float nodeCount = Math.max(1, frontCount + storageCount + indexCount / 2f);
-        // Loopback frames are about 1 ms apart, and at that rate a second loop nearly doubles the CPU per operation.
-        // A local node therefore gets half the loops of a machine of its size; see
-        // journal/decisions/shared-connections.md.
+        // Each partition makes batches smaller, so a local node gets half as many as a machine of its size.
         return StorageLoops.computeDataLoopCount((int) (Runtime.getRuntime().availableProcessors() / nodeCount / 2));
     }
 
@@ -153,12 +155,11 @@ final class NodeProcessBuilder {
                 "--index-replicas=" + shape.indexReplicaCount()));
         cluster.nodeArguments().forEach(argument -> arguments.add(selectZone(argument, node)));
         if (arguments.stream().noneMatch(argument -> argument.startsWith("--lanes"))) {
-            arguments.add("--lanes=" + computeLaneCount());
+            arguments.add("--lanes=" + limitLoopCount(node, FrontLanes.computeLaneCount(computeCoreCount())));
         }
         if (arguments.stream().noneMatch(argument -> argument.startsWith("--storage-loops"))) {
             int storageCount = Math.max(1, countNodes(NodeRole.STORAGE));
-            int loopCount =
-                    computeStorageLoopCount(countNodes(NodeRole.FRONT), storageCount, countNodes(NodeRole.INDEX));
+            int loopCount = limitLoopCount(node, StorageLoops.computeDataLoopCount(computeCoreCount()));
             // A loop that leads no partition would mostly add syncs.
             arguments.add("--storage-loops=" + Math.min(loopCount, Math.ceilDiv(shape.partitionCount(), storageCount)));
         }
@@ -175,11 +176,9 @@ final class NodeProcessBuilder {
         return ZONE_OPTION + zones[(number - 1) % zones.length];
     }
 
-    /**
-     * One lane per two cores of a node's share. Each lane has a fixed cost, on every storage node too, so more of them
-     * raise the peak rate but lower the operations per core; see journal/decisions/tail-latency.md.
-     */
-    private int computeLaneCount() {
-        return Math.max(1, hostCoreCount / cluster.nodes().size() / 2);
+    /** The loops divide the node's memory, so a small node has fewer. */
+    private int limitLoopCount(LocalNode node, int loopCount) {
+        long loopBytes = node.hasRole(NodeRole.STORAGE) ? MIN_BYTES_PER_STORAGE_LOOP : MIN_BYTES_PER_LANE;
+        return Math.clamp(computeMemoryBytes(node) / loopBytes, 1, loopCount);
     }
 }

@@ -19,12 +19,14 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReentrantLock;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One end of a TCP connection, which carries requests in one direction and their responses in the other. Every loop of the
- * node may append messages to it. One loop, the socket loop, reads and writes the socket.
+ * node may append messages to it. One loop, the socket loop, reads the socket. The loop that ends a frame writes it, unless the
+ * connection has TLS or a backlog.
  *
  * <p>After the {@link Handshake}, the stream consists of frames: a length, the client's send interval and a send time, of 4 bytes
  * each, and {@link Envelopes messages}. A response frame repeats the send time of the request frame that it completes, if any.
@@ -55,6 +57,10 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     private final Runnable writeTask = this::writeSealedFrames;
     private volatile @Nullable Channel channel;
     private volatile boolean isEstablished;
+    private volatile @Nullable DirectWriter directWriter;
+
+    /** Held from the removal of a sealed frame until the kernel or Netty has it, so that frames stay in order. */
+    private final ReentrantLock writeLock = new ReentrantLock();
 
     // The following fields change only under this object's lock, which is never held during a system call.
     private volatile @Nullable OpenFrame openFrame;
@@ -97,6 +103,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         NettyTransport.enableDeadPeerDetection(newChannel);
         transport.security.addTls(newChannel, server);
         Handshake handshake = new Handshake(transport.security, transport.membership, server, () -> {
+            directWriter = DirectWriter.tryOpen(newChannel);
             isEstablished = true;
             socketLoop.execute(writeTask);
         });
@@ -133,7 +140,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
             isFull = openFrameBytes.readableBytes() >= FULL_FRAME_BYTES && sealFrame(frame);
         }
         if (isFull) {
-            socketLoop.runNowOrExecute(writeTask);
+            writeOrHandOver();
         } else {
             timer.sendWhenDue(frame);
         }
@@ -142,7 +149,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     /** Sends {@code frame} unless it has been sent. */
     final void sendFrame(OpenFrame frame) {
         if (isFrameOpen(frame) && sealFrame(frame)) {
-            socketLoop.runNowOrExecute(writeTask);
+            writeOrHandOver();
         }
     }
 
@@ -255,18 +262,56 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         return bytes;
     }
 
+    private synchronized void returnSealedFrame(ByteBuf rest) {
+        unwrittenBytes += rest.readableBytes() - HEADER_BYTES;
+        sealedFrames.addFirst(rest);
+    }
+
+    /** Writes the sealed frames on the calling thread if it can, since waking the socket loop costs more than the write. */
+    private void writeOrHandOver() {
+        DirectWriter writer = directWriter;
+        if (writer == null || !tryWriteDirectly(writer)) {
+            socketLoop.runNowOrExecute(writeTask);
+        }
+    }
+
+    private boolean tryWriteDirectly(DirectWriter writer) {
+        if (!isOpen() || transport.isStopped() || !writeLock.tryLock()) {
+            return false;
+        }
+        try {
+            for (ByteBuf bytes; (bytes = pollSealedFrame()) != null; ) {
+                if (!writer.tryWrite(bytes)) {
+                    returnSealedFrame(bytes);
+                    return false;
+                }
+                transport.recordSentFrame(this, bytes.writerIndex());
+                bytes.release();
+            }
+            return true;
+        } finally {
+            writeLock.unlock();
+        }
+    }
+
     private void writeSealedFrames() {
         if (isOpen() && !isEstablished) {
             return;
         }
         Channel current = channel;
-        for (ByteBuf bytes; (bytes = pollSealedFrame()) != null; ) {
-            if (current == null || !isOpen() || transport.isStopped()) {
-                bytes.release();
-            } else {
-                transport.recordSentFrame(this, bytes.readableBytes());
-                current.writeAndFlush(bytes, current.voidPromise());
+        DirectWriter writer = directWriter;
+        writeLock.lock();
+        try {
+            for (ByteBuf bytes; (bytes = pollSealedFrame()) != null; ) {
+                if (current == null || !isOpen() || transport.isStopped()) {
+                    bytes.release();
+                } else {
+                    transport.recordSentFrame(this, bytes.writerIndex());
+                    current.writeAndFlush(bytes, writer == null ? current.voidPromise() : writer.startChannelWrite());
+                }
             }
+        } finally {
+            writeLock.unlock();
         }
     }
 }

@@ -19,6 +19,9 @@ final class FrameTimer {
         final List<Runnable> tasks = new ArrayList<>();
         long dueNanos;
 
+        /** Whether the frame counts this entry in its {@code awaitedLoopCount}. */
+        boolean isAwaited;
+
         Entry(OpenFrame frame) {
             this.frame = frame;
             this.dueNanos = frame.dueNanos;
@@ -44,7 +47,8 @@ final class FrameTimer {
 
     void runBeforeSend(OpenFrame frame, Runnable task) {
         Entry entry = getEntry(frame);
-        if (entry.tasks.isEmpty()) {
+        if (entry.tasks.isEmpty() && !frame.isClosing) {
+            entry.isAwaited = true;
             frame.awaitedLoopCount.incrementAndGet();
         }
         entry.tasks.add(task);
@@ -84,13 +88,17 @@ final class FrameTimer {
 
     private void finishEntry(Entry entry, long nowNanos) {
         OpenFrame frame = entry.frame;
+        frame.isClosing = true;
         if (!entry.tasks.isEmpty()) {
             // A task may append further tasks.
             for (int index = 0; index < entry.tasks.size(); index++) {
                 loop.runGuarded(entry.tasks.get(index));
             }
             entry.tasks.clear();
-            frame.awaitedLoopCount.decrementAndGet();
+            if (entry.isAwaited) {
+                entry.isAwaited = false;
+                frame.awaitedLoopCount.decrementAndGet();
+            }
         }
         if (frame.awaitedLoopCount.get() > 0 && entry.dueNanos == frame.dueNanos) {
             entry.dueNanos = nowNanos + LOOP_WAIT_NANOS;

@@ -1,13 +1,10 @@
 package io.stratagraph.runtime.net;
 
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.SingleThreadEventLoop;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.RepeatingTask;
 import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.runtime.work.WorkScheduler;
-import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -16,17 +13,14 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
- * An {@link EventLoop} that is a Netty event loop, so a message reaches its handler without a thread switch.
- *
- * <p>After Netty has read the ready sockets and run the due timers, {@link #endIteration} does the rest of the iteration.
+ * An {@link EventLoop} that runs on a Netty thread, so a message reaches its handler without a thread switch. It has a thread of its
+ * own, but a loop without channels can move to the thread of another between two iterations.
  */
 public final class NettyLoop implements EventLoop, AutoCloseable {
     /** Queued tasks yield to the sockets after this long. */
@@ -35,11 +29,11 @@ public final class NettyLoop implements EventLoop, AutoCloseable {
     /** About 0.3 ms of cached reads. */
     private static final int SLICE_WORK_UNITS = 1024;
 
-    private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
+    final LoopThread ownThread;
 
-    private final EventLoopGroup group;
-    private final SingleThreadEventLoop nettyLoop;
-    private final long threadId;
+    /** The only thread that may run the loop's tasks. That thread changes it, which hands the loop's state to the next one. */
+    private volatile LoopThread thread;
+
     private final Executor backgroundExecutor;
     private final Consumer<Throwable> uncaughtHandler;
     private final WorkScheduler scheduler = new WorkScheduler(System::nanoTime, this::runGuarded);
@@ -47,23 +41,19 @@ public final class NettyLoop implements EventLoop, AutoCloseable {
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final ArrayDeque<Runnable> beforeFlushTasks = new ArrayDeque<>();
     private final ArrayDeque<Runnable> flushes = new ArrayDeque<>();
-    private final AtomicBoolean isWakeUpRequested = new AtomicBoolean();
-    private final Runnable endIterationTask = this::endIteration;
-    private final Runnable wakeUpTask = this::requestEndOfIteration;
-    private boolean isEndRequested;
 
     /** {@code uncaughtHandler} receives whatever a task throws; the loop then continues. */
-    public NettyLoop(String name, Executor backgroundExecutor, Consumer<Throwable> uncaughtHandler) {
-        this.group = NettyTransport.createSingleThreadGroup(name);
-        this.nettyLoop = (SingleThreadEventLoop) group.next();
+    NettyLoop(LoopThread ownThread, Executor backgroundExecutor, Consumer<Throwable> uncaughtHandler) {
+        this.ownThread = ownThread;
+        this.thread = ownThread;
         this.backgroundExecutor = backgroundExecutor;
         this.uncaughtHandler = uncaughtHandler;
-        this.threadId = nettyLoop.threadProperties().id();
+        ownThread.addLoop(this);
     }
 
-    /** Returns the underlying loop, for channels whose handlers call into protocol code. */
+    /** Returns the underlying loop, for channels whose handlers call into protocol code. Only for a loop that never moves. */
     public io.netty.channel.EventLoop getNettyLoop() {
-        return nettyLoop;
+        return ownThread.netty;
     }
 
     @Override
@@ -73,18 +63,9 @@ public final class NettyLoop implements EventLoop, AutoCloseable {
 
     @Override
     public void execute(Runnable task) {
-        if (nettyLoop.isShuttingDown()) {
-            return;
-        }
-        tasks.add(task);
-        if (nettyLoop.inEventLoop()) {
-            requestEndOfIteration();
-        } else if (isWakeUpRequested.compareAndSet(false, true)) {
-            try {
-                nettyLoop.execute(wakeUpTask);
-            } catch (RejectedExecutionException e) {
-                tasks.clear(); // The loop closed meanwhile, and a closed loop drops its tasks.
-            }
+        if (!ownThread.netty.isShuttingDown()) {
+            tasks.add(task);
+            thread.wakeUp();
         }
     }
 
@@ -92,7 +73,7 @@ public final class NettyLoop implements EventLoop, AutoCloseable {
     public void execute(WorkClass workClass, Runnable task) {
         checkOnLoop();
         scheduler.addTask(workClass, task);
-        requestEndOfIteration();
+        thread.requestEndOfIteration();
     }
 
     @Override
@@ -107,8 +88,12 @@ public final class NettyLoop implements EventLoop, AutoCloseable {
 
     @Override
     public Cancellable schedule(long delayNanos, Runnable task) {
-        ScheduledFuture<?> timer = nettyLoop.schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
-        return () -> timer.cancel(false);
+        Timer timer = new Timer(task);
+        ScheduledFuture<?> future = thread.netty.schedule(timer, delayNanos, TimeUnit.NANOSECONDS);
+        return () -> {
+            timer.isCancelled = true;
+            future.cancel(false);
+        };
     }
 
     @Override
@@ -120,7 +105,7 @@ public final class NettyLoop implements EventLoop, AutoCloseable {
     public void runBeforeFlush(Runnable task) {
         checkOnLoop();
         beforeFlushTasks.add(task);
-        requestEndOfIteration();
+        thread.requestEndOfIteration();
     }
 
     @Override
@@ -150,18 +135,32 @@ public final class NettyLoop implements EventLoop, AutoCloseable {
     /** Closes the loop's channels and stops its thread. Blocks, so it must be called from another thread. */
     @Override
     public void close() {
-        group.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS).awaitUninterruptibly();
+        ownThread.close();
+    }
+
+    /** Moves the loop to {@code target} after the current iteration. Thread-safe. */
+    void moveTo(LoopThread target) {
+        LoopThread source = thread;
+        if (!source.equals(target)) {
+            source.executeIfOpen(() -> {
+                if (source.equals(thread)) {
+                    source.removeLoop(this);
+                    thread = target;
+                    target.addLoop(this);
+                }
+            });
+        }
     }
 
     /** Runs {@code flush} in this iteration, after the before-flush tasks. */
     void scheduleFlush(Runnable flush) {
         flushes.add(flush);
-        requestEndOfIteration();
+        thread.requestEndOfIteration();
     }
 
     /** Runs {@code task} at once when called on the loop, and otherwise queues it. */
     void runNowOrExecute(Runnable task) {
-        if (nettyLoop.inEventLoop()) {
+        if (isOnLoop()) {
             runGuarded(task);
         } else {
             execute(task);
@@ -170,11 +169,16 @@ public final class NettyLoop implements EventLoop, AutoCloseable {
 
     @Override
     public long getCpuNanos() {
-        return ManagementFactory.getThreadMXBean().getThreadCpuTime(threadId);
+        return ownThread.getCpuNanos();
+    }
+
+    @Override
+    public long getIterationNanos() {
+        return ownThread.getIterationNanos();
     }
 
     void checkOnLoop() {
-        if (!nettyLoop.inEventLoop()) {
+        if (!isOnLoop()) {
             throw new IllegalStateException("Called from thread '%s' instead of the event loop"
                     .formatted(Thread.currentThread().getName()));
         }
@@ -188,25 +192,30 @@ public final class NettyLoop implements EventLoop, AutoCloseable {
         }
     }
 
-    private void requestEndOfIteration() {
-        if (!isEndRequested && !nettyLoop.isShuttingDown()) {
-            isEndRequested = true;
-            nettyLoop.executeAfterEventLoopIteration(endIterationTask);
-        }
-    }
-
-    private void endIteration() {
-        isWakeUpRequested.set(false);
+    void runForegroundTasks() {
         runPlainTasks();
         scheduler.runForegroundTasks();
-        flushOutput();
+    }
+
+    void runBackgroundTasks() {
         scheduler.runBackgroundTasks();
-        flushOutput();
-        isEndRequested = false;
-        if (!tasks.isEmpty() || !beforeFlushTasks.isEmpty() || !scheduler.isEmpty()) {
-            // An ordinary Netty task runs only after the sockets have been polled again.
-            nettyLoop.execute(wakeUpTask);
-        }
+    }
+
+    void runBeforeFlushTasks() {
+        runPlainTasks();
+        runAll(beforeFlushTasks);
+    }
+
+    void runFlushes() {
+        runAll(flushes);
+    }
+
+    boolean hasTasks() {
+        return !tasks.isEmpty() || !beforeFlushTasks.isEmpty() || !flushes.isEmpty() || !scheduler.isEmpty();
+    }
+
+    private boolean isOnLoop() {
+        return thread.netty.inEventLoop();
     }
 
     private void runPlainTasks() {
@@ -222,13 +231,28 @@ public final class NettyLoop implements EventLoop, AutoCloseable {
         }
     }
 
-    private void flushOutput() {
-        runPlainTasks();
-        while (!beforeFlushTasks.isEmpty()) {
-            runGuarded(beforeFlushTasks.remove());
+    private void runAll(Queue<Runnable> queue) {
+        while (!queue.isEmpty()) {
+            runGuarded(queue.remove());
         }
-        while (!flushes.isEmpty()) {
-            runGuarded(flushes.remove());
+    }
+
+    /** Fires on the thread that it was scheduled on, and follows the loop if that has moved. */
+    private final class Timer implements Runnable {
+        private final Runnable task;
+        volatile boolean isCancelled;
+
+        Timer(Runnable task) {
+            this.task = task;
+        }
+
+        @Override
+        public void run() {
+            if (!isOnLoop()) {
+                execute(this);
+            } else if (!isCancelled) {
+                runGuarded(task);
+            }
         }
     }
 }

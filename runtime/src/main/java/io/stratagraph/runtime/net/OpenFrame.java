@@ -10,6 +10,9 @@ final class OpenFrame {
     /** The loops whose {@code runBeforeSend} tasks for this frame have not run yet. */
     final AtomicInteger awaitedLoopCount = new AtomicInteger();
 
+    /** Whether a loop has found the frame due. It then awaits no further loop, since busy loops would take turns in delaying it. */
+    volatile boolean isClosing;
+
     OpenFrame(Connection connection, long dueNanos) {
         this.connection = connection;
         this.dueNanos = dueNanos;

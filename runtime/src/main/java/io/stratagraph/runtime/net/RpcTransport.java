@@ -6,6 +6,8 @@ import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.RpcException;
 import io.stratagraph.runtime.work.MemoryPool;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,7 +16,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.ToIntFunction;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +33,7 @@ public final class RpcTransport implements AutoCloseable {
     final TransportSecurity security;
     final RpcMetrics metrics;
     final SendPacer pacer;
+    final LoopGroup loops;
     final ClusterMembership membership = new ClusterMembership();
 
     /** By loop index. */
@@ -43,7 +45,6 @@ public final class RpcTransport implements AutoCloseable {
     private final Map<Long, InboundConnection> inbound = new ConcurrentHashMap<>();
     private final AtomicLong nextConnectionId = new AtomicLong();
     private final AtomicLong outboundCount = new AtomicLong();
-    private final boolean hasControlLoop;
     private volatile long nextWarningNanos = System.nanoTime();
     private volatile @Nullable Channel listener;
     private volatile boolean isStopped;
@@ -52,17 +53,15 @@ public final class RpcTransport implements AutoCloseable {
      * Creates a transport without endpoints.
      *
      * @param maxIntervalNanos the longest send interval; 0 disables pacing
-     * @param hasControlLoop whether the first loop gets few requests. It then owns no socket, since it would wake for each
-     *     frame only to pass it on, and does not count toward the node's utilization
      */
-    public RpcTransport(TransportSecurity security, RpcMetrics metrics, long maxIntervalNanos, boolean hasControlLoop) {
-        this.hasControlLoop = hasControlLoop;
+    public RpcTransport(TransportSecurity security, RpcMetrics metrics, long maxIntervalNanos, LoopGroup loops) {
+        this.loops = loops;
         this.security = security;
         this.metrics = metrics;
         this.pacer = new SendPacer(
                 Runtime.getRuntime().availableProcessors(),
                 maxIntervalNanos,
-                this::getMeanLoopCpuNanos,
+                loops::getCpuNanosPerThread,
                 System.nanoTime());
     }
 
@@ -89,7 +88,7 @@ public final class RpcTransport implements AutoCloseable {
      */
     public NodeAddress listen(NodeAddress address, List<NettyLoop> newIoLoops) {
         ioLoops.addAll(newIoLoops);
-        List<NettyLoop> socketLoops = ioLoops.isEmpty() ? listWorkerLoops() : ioLoops;
+        List<NettyLoop> socketLoops = ioLoops.isEmpty() ? loops.listSocketLoops() : ioLoops;
         Channel bound =
                 NettyTransport.listenWithoutRegistering(socketLoops.getFirst().getNettyLoop(), address, channel -> {
                     long connectionId = nextConnectionId.getAndIncrement();
@@ -127,7 +126,7 @@ public final class RpcTransport implements AutoCloseable {
     public void close() {
         stop();
         ioLoops.forEach(NettyLoop::close);
-        endpoints.forEach(endpoint -> endpoint.loop.close());
+        loops.close();
     }
 
     boolean isStopped() {
@@ -169,11 +168,28 @@ public final class RpcTransport implements AutoCloseable {
     /** Runs {@code handler} on each loop that some of {@code messages} are for, with those messages in order. */
     <M> void distributeMessages(List<M> messages, ToIntFunction<M> loopIndexOf, BiConsumer<NettyRpc, List<M>> handler) {
         metrics.receivedMessages.add(messages.size());
-        Map<NettyRpc, List<M>> shares = endpoints.size() == 1
-                ? Map.of(endpoints.getFirst(), messages)
-                : messages.stream()
-                        .collect(Collectors.groupingBy(message -> endpoints.get(loopIndexOf.applyAsInt(message))));
-        shares.forEach((endpoint, share) -> endpoint.loop.execute(() -> handler.accept(endpoint, share)));
+        if (endpoints.size() == 1) {
+            NettyRpc endpoint = endpoints.getFirst();
+            endpoint.loop.execute(() -> handler.accept(endpoint, messages));
+            return;
+        }
+        List<@Nullable List<M>> shares = new ArrayList<>(Collections.nCopies(endpoints.size(), null));
+        for (M message : messages) {
+            int loopIndex = loopIndexOf.applyAsInt(message);
+            List<M> share = shares.get(loopIndex);
+            if (share == null) {
+                share = new ArrayList<>();
+                shares.set(loopIndex, share);
+            }
+            share.add(message);
+        }
+        for (int loopIndex = 0; loopIndex < shares.size(); loopIndex++) {
+            NettyRpc endpoint = endpoints.get(loopIndex);
+            List<M> share = shares.get(loopIndex);
+            if (share != null) {
+                endpoint.loop.execute(() -> handler.accept(endpoint, share));
+            }
+        }
     }
 
     void recordSentFrame(Connection connection, int byteCount) {
@@ -211,24 +227,12 @@ public final class RpcTransport implements AutoCloseable {
         if (previous != null && previous.isOpen()) {
             return previous;
         }
-        List<NettyLoop> loops = listWorkerLoops();
-        NettyLoop socketLoop = loops.get(Math.floorMod(outboundCount.getAndIncrement(), loops.size()));
+        List<NettyLoop> socketLoops = loops.listSocketLoops();
+        NettyLoop socketLoop = socketLoops.get(Math.floorMod(outboundCount.getAndIncrement(), socketLoops.size()));
         OutboundConnection connection =
                 new OutboundConnection(this, socketLoop, destination.address(), destination.kind());
         long delayNanos = previous == null || previous.isEstablished() ? 0 : RECONNECT_DELAY_NANOS;
         socketLoop.execute(() -> socketLoop.schedule(delayNanos, connection::connect));
         return connection;
-    }
-
-    private long getMeanLoopCpuNanos() {
-        List<NettyLoop> loops = listWorkerLoops();
-        return loops.stream().mapToLong(NettyLoop::getCpuNanos).sum() / loops.size();
-    }
-
-    private List<NettyLoop> listWorkerLoops() {
-        return endpoints.stream()
-                .skip(hasControlLoop ? 1 : 0)
-                .map(endpoint -> endpoint.loop)
-                .toList();
     }
 }

@@ -7,6 +7,7 @@ import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.disk.DiskContext;
+import io.stratagraph.runtime.net.LoopGroup;
 import io.stratagraph.runtime.net.NettyLoop;
 import io.stratagraph.runtime.net.NettyRpc;
 import io.stratagraph.runtime.net.RpcTransport;
@@ -41,7 +42,7 @@ public final class NettyRuntime implements NodeRuntime, DiskContext {
         this.node = node;
         this.disk = node.dataDirectory() == null ? null : process.openDisk(node.dataDirectory(), this);
         this.memoryPool = memoryPool;
-        this.loop = process.createLoop(name, this::handleUncaught);
+        this.loop = node.loops().addLoop(name, this::handleUncaught);
         this.rpc = node.transport().addEndpoint(loop, memoryPool);
     }
 
@@ -59,7 +60,7 @@ public final class NettyRuntime implements NodeRuntime, DiskContext {
                 .listen(
                         address,
                         IntStream.range(0, ioThreadCount)
-                                .mapToObj(index -> process.createLoop("io-" + index, this::handleUncaught))
+                                .mapToObj(index -> node.loops().createSeparateLoop("io-" + index, this::handleUncaught))
                                 .toList());
     }
 
@@ -90,6 +91,11 @@ public final class NettyRuntime implements NodeRuntime, DiskContext {
     @Override
     public NettyRpc getRpc() {
         return rpc;
+    }
+
+    /** See {@link LoopGroup#startSharingThreads}. A stateful node has already called it. */
+    public void startSharingThreads(int pinnedLoopCount) {
+        node.loops().startSharingThreads(pinnedLoopCount);
     }
 
     public boolean hasDataDirectory() {

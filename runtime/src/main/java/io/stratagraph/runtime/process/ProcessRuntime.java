@@ -1,5 +1,6 @@
 package io.stratagraph.runtime.process;
 
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.TimeGauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -11,7 +12,7 @@ import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.disk.DataDirectory;
 import io.stratagraph.runtime.disk.RocksEnvironment;
-import io.stratagraph.runtime.net.NettyLoop;
+import io.stratagraph.runtime.net.LoopGroup;
 import io.stratagraph.runtime.net.RpcMetrics;
 import io.stratagraph.runtime.net.RpcTransport;
 import io.stratagraph.runtime.net.TransportSecurity;
@@ -32,7 +33,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -129,9 +129,10 @@ public final class ProcessRuntime implements AutoCloseable {
 
     private NettyRuntime createRuntime(
             String name, @Nullable DataDirectory directory, boolean isStateful, int loopCount) {
+        LoopGroup loops = new LoopGroup(backgroundExecutor, isStateful && loopCount > 1);
         NodeResources node = new NodeResources(
-                new RpcTransport(
-                        security, rpcMetrics, options.maxSendInterval().toNanos(), isStateful && loopCount > 1),
+                loops,
+                new RpcTransport(security, rpcMetrics, options.maxSendInterval().toNanos(), loops),
                 directory,
                 isStateful,
                 new CopyOnWriteArrayList<>());
@@ -143,11 +144,17 @@ public final class ProcessRuntime implements AutoCloseable {
                         RpcTransport::getSendIntervalNanos)
                 .description("The least time between two request frames to one peer")
                 .register(registry);
+        Gauge.builder("stratagraph.loop.threads", loops, LoopGroup::getThreadCount)
+                .description("Threads that run the node's event loops")
+                .register(registry);
         double heapShare = isStateful ? STATEFUL_REQUEST_SHARE : STATELESS_REQUEST_SHARE;
         long requestMemoryBytes = (long) (Runtime.getRuntime().maxMemory() * heapShare / loopCount);
         for (MemoryPool pool : MemoryPool.createPools(loopCount, requestMemoryBytes)) {
             node.runtimes()
                     .add(new NettyRuntime(this, name + "-" + node.runtimes().size(), node, pool));
+        }
+        if (isStateful) {
+            loops.startSharingThreads(0);
         }
         return node.runtimes().getFirst();
     }
@@ -198,10 +205,6 @@ public final class ProcessRuntime implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-    }
-
-    NettyLoop createLoop(String name, Consumer<Throwable> uncaughtHandler) {
-        return new NettyLoop(name, backgroundExecutor, uncaughtHandler);
     }
 
     Disk openDisk(DataDirectory directory, NettyRuntime runtime) {

@@ -1,6 +1,5 @@
 package io.stratagraph.front.server.lane;
 
-import java.util.LinkedHashMap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -11,7 +10,6 @@ import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.stratagraph.front.memory.MemoryCharges;
 import io.stratagraph.front.memory.OutputBacklog;
-import io.stratagraph.front.server.request.ActiveRequest;
 import io.stratagraph.front.server.request.ClientError;
 import io.stratagraph.front.server.request.RequestTable;
 import io.stratagraph.front.server.session.SessionConnection;
@@ -19,6 +17,7 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.work.RequestContext;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

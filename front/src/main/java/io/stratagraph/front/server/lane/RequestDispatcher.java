@@ -1,8 +1,7 @@
 package io.stratagraph.front.server.lane;
 
-import io.stratagraph.front.server.scheduling.LaneSelector;
-import io.netty.channel.Channel;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.stratagraph.front.memory.MemoryCharges;
 import io.stratagraph.front.operation.AdminOperation;
 import io.stratagraph.front.operation.Role;
@@ -22,6 +21,7 @@ import io.stratagraph.front.server.request.RunningQuery;
 import io.stratagraph.front.server.scheduling.AdmissionControl;
 import io.stratagraph.front.server.scheduling.AdmissionControl.Priority;
 import io.stratagraph.front.server.scheduling.HeavyQueryScheduler;
+import io.stratagraph.front.server.scheduling.LaneSelector;
 import io.stratagraph.front.server.scheduling.PauseDetector;
 import io.stratagraph.front.server.scheduling.StarvationDetector;
 import io.stratagraph.front.server.session.SessionKey;
@@ -253,10 +253,11 @@ public final class RequestDispatcher {
             laneSelector = new LaneSelector(
                     lanes.indexOf(connection.getLane()),
                     lanes.size(),
-                    index -> lanes.get(index).loop().getBusyNanos(),
+                    index -> lanes.get(index).loop().getIterationNanos(),
                     loop.getNanos());
         }
-        return lanes.get(laneSelector.selectLane(loop.getNanos(), loop.getRandom())).dispatcher();
+        return lanes.get(laneSelector.selectLane(loop.getNanos(), loop.getRandom()))
+                .dispatcher();
     }
 
     /** Calls {@code listener} as {@link #startRequest} does. */
@@ -266,7 +267,8 @@ public final class RequestDispatcher {
             RequestCompiler compiler,
             Responder responder,
             Consumer<@Nullable ClientError> listener) {
-        QueryRequest request = tryAdmitRequest(countCompetingRequests(source), login, compiler, responder, listener::accept);
+        QueryRequest request =
+                tryAdmitRequest(countCompetingRequests(source), login, compiler, responder, listener);
         if (request == null) {
             return;
         }

@@ -1,0 +1,121 @@
+package io.stratagraph.runtime.net;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SingleThreadEventLoop;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * A Netty thread that runs any number of {@link NettyLoop}s. After Netty has read the ready sockets and run the due timers, {@link
+ * #endIteration} does the rest of the iteration for all of them, so their messages share frames.
+ */
+final class LoopThread {
+    private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+    final SingleThreadEventLoop netty;
+
+    private final EventLoopGroup group;
+    private final long threadId;
+    private final AtomicBoolean isWakeUpRequested = new AtomicBoolean();
+    private final Runnable endIterationTask = this::endIteration;
+    private final Runnable wakeUpTask = this::requestEndOfIteration;
+
+    /** Between iterations, twice their total time. During one, that minus twice its start time, plus 1, so that one read suffices. */
+    private volatile long busyState;
+
+    // The following fields are confined to the thread.
+    private final List<NettyLoop> loops = new ArrayList<>();
+    private boolean isEndRequested;
+
+    LoopThread(String name) {
+        this.group = NettyTransport.createSingleThreadGroup(name);
+        this.netty = (SingleThreadEventLoop) group.next();
+        this.threadId = netty.threadProperties().id();
+    }
+
+    long getCpuNanos() {
+        return ManagementFactory.getThreadMXBean().getThreadCpuTime(threadId);
+    }
+
+    /** Returns the total time of the iterations, including the current one. Thread-safe. */
+    long getIterationNanos() {
+        long state = busyState;
+        return ((state & 1) == 0 ? state : state + 2 * System.nanoTime()) >> 1;
+    }
+
+    /** Starts running {@code loop}, which no other thread may be running. Thread-safe. */
+    void addLoop(NettyLoop loop) {
+        executeIfOpen(() -> {
+            loops.add(loop);
+            requestEndOfIteration();
+        });
+    }
+
+    /** Must be called on this thread, and not from a task of a loop. */
+    void removeLoop(NettyLoop loop) {
+        loops.remove(loop);
+    }
+
+    /** Has the thread run the queued tasks of its loops. Thread-safe. */
+    void wakeUp() {
+        if (netty.inEventLoop()) {
+            requestEndOfIteration();
+        } else if (!isWakeUpRequested.get() && isWakeUpRequested.compareAndSet(false, true)) {
+            executeIfOpen(wakeUpTask);
+        }
+    }
+
+    /** A closed thread drops {@code task}. Thread-safe. */
+    void executeIfOpen(Runnable task) {
+        try {
+            netty.execute(task);
+        } catch (RejectedExecutionException e) {
+            // The loops of a closed thread drop their tasks.
+        }
+    }
+
+    void requestEndOfIteration() {
+        if (!isEndRequested && !netty.isShuttingDown()) {
+            isEndRequested = true;
+            busyState = 2 * (getIterationNanos() - System.nanoTime()) + 1;
+            netty.executeAfterEventLoopIteration(endIterationTask);
+        }
+    }
+
+    /** Closes the thread's channels and stops it. Blocks, so it must be called from another thread. */
+    void close() {
+        group.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    private void endIteration() {
+        isWakeUpRequested.set(false);
+        loops.forEach(NettyLoop::runForegroundTasks);
+        flushOutput();
+        loops.forEach(NettyLoop::runBackgroundTasks);
+        flushOutput();
+        isEndRequested = false;
+        busyState = 2 * getIterationNanos();
+        if (hasTasks()) {
+            // An ordinary Netty task runs only after the sockets have been polled again.
+            executeIfOpen(wakeUpTask);
+        }
+    }
+
+    private void flushOutput() {
+        loops.forEach(NettyLoop::runBeforeFlushTasks);
+        loops.forEach(NettyLoop::runFlushes);
+    }
+
+    private boolean hasTasks() {
+        for (NettyLoop loop : loops) {
+            if (loop.hasTasks()) {
+                return true;
+            }
+        }
+        return false;
+    }
+}
