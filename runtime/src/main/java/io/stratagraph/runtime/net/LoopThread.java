@@ -47,11 +47,14 @@ final class LoopThread {
         return ((state & 1) == 0 ? state : state + 2 * System.nanoTime()) >> 1;
     }
 
-    /** Starts running {@code loop}, which no other thread may be running. Thread-safe. */
+    /** Starts running {@code loop}, which has been handed to this thread. Thread-safe. */
     void addLoop(NettyLoop loop) {
         executeIfOpen(() -> {
-            loops.add(loop);
-            requestEndOfIteration();
+            // The loop may have moved on, and back, since this task was queued.
+            if (loop.isOnLoop() && !loops.contains(loop)) {
+                loops.add(loop);
+                requestEndOfIteration();
+            }
         });
     }
 

@@ -214,7 +214,7 @@ public final class NettyLoop implements EventLoop, AutoCloseable {
         return !tasks.isEmpty() || !beforeFlushTasks.isEmpty() || !flushes.isEmpty() || !scheduler.isEmpty();
     }
 
-    private boolean isOnLoop() {
+    boolean isOnLoop() {
         return thread.netty.inEventLoop();
     }
 

@@ -45,7 +45,7 @@ class LaneBalanceTest {
     void runsRequestsOfOneConnectionOnOtherLanesAndCancelsThemWhenItCloses(@TempDir Path directory) throws Exception {
         ClusterLayout layout = new ClusterLayout(
                 1, ClusterShape.of(1, 1, 1), TestCluster.findFreeBasePort(), 2_400L << 20, List.of("--lanes=3"));
-        try (TestCluster cluster = TestCluster.start(directory, layout.withoutWarmUp())) {
+        try (TestCluster cluster = TestCluster.start(directory, layout)) {
             LeanSender sender = new LeanSender(loop, new Servers(List.of(cluster.getEndpoint(0))), 1);
             sender.getConnectedFuture().join();
             CompletableFuture<List<Object>> endless = sendQuery(sender, ENDLESS_QUERY);

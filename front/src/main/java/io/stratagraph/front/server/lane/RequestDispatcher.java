@@ -267,8 +267,7 @@ public final class RequestDispatcher {
             RequestCompiler compiler,
             Responder responder,
             Consumer<@Nullable ClientError> listener) {
-        QueryRequest request =
-                tryAdmitRequest(countCompetingRequests(source), login, compiler, responder, listener);
+        QueryRequest request = tryAdmitRequest(countCompetingRequests(source), login, compiler, responder, listener);
         if (request == null) {
             return;
         }
