@@ -51,6 +51,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -194,14 +195,7 @@ class FrontCacheTest {
         assertThat(readFromCache(readValue(vertex))).isEqualTo(0L);
 
         long maxFloor = imageTimestamp + Timestamps.fromMillis(100_000);
-        simulation
-                .getNetwork()
-                .addInterceptor(message -> message.isRequest()
-                        && message.getMethod().id() == MetadataProtocol.GET_TIMESTAMP.id()
-                        && ((MetadataProtocol.TimestampRequest) message.decodeRequest(MetadataProtocol.GET_TIMESTAMP)
-                                                .orElseThrow())
-                                        .floor()
-                                > maxFloor);
+        simulation.getNetwork().addInterceptor(message -> getTimestampFloor(message) > maxFloor);
         for (int index = 0; index < nodes.size(); index++) {
             nodes.get(index).getMachine().crash();
             nodes.get(index).getMachine().restoreDisk(images.get(index));
@@ -440,6 +434,16 @@ class FrontCacheTest {
 
     private ClusterNode findLeader(int partition) {
         return cluster.getNode(reader.view().getRouter().getLeader(partition));
+    }
+
+    /** Returns 0 unless {@code message} asks for a timestamp. */
+    private static long getTimestampFloor(SimulatedMessage message) {
+        return Stream.of(MetadataProtocol.GET_TIMESTAMP, MetadataProtocol.GET_STABLE_TIMESTAMP)
+                .filter(method -> message.isRequest() && message.getMethod().id() == method.id())
+                .map(method -> message.decodeRequest(method).orElseThrow())
+                .map(body -> body instanceof MetadataProtocol.StableRequest stable ? stable.request() : body)
+                .mapToLong(request -> ((MetadataProtocol.TimestampRequest) request).floor())
+                .sum();
     }
 
     private static boolean isSync(SimulatedMessage message) {
