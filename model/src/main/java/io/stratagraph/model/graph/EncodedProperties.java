@@ -101,7 +101,8 @@ public final class EncodedProperties extends AbstractMap<String, List<PropertyVa
                 : new EncodedProperties(Arrays.copyOfRange(reader.getBuffer(), start, reader.getPosition()), keyCount);
     }
 
-    private static Map<String, List<PropertyValue>> decodeProperties(ByteReader reader) {
+    /** Like {@link #readProperties}, but always decodes them at once. */
+    public static Map<String, List<PropertyValue>> decodeProperties(ByteReader reader) {
         if (!reader.readBoolean()) {
             return Map.of();
         }

@@ -24,4 +24,11 @@ public final class VertexResults {
                 ? new VertexRecord(id, reader.readName(), EncodedProperties.readProperties(reader))
                 : null;
     }
+
+    /** Like {@link #readRecord}, for a caller that is going to use the values. */
+    public static @Nullable VertexRecord decodeRecord(ByteReader reader, ElementId id) {
+        return reader.readBoolean()
+                ? new VertexRecord(id, reader.readName(), EncodedProperties.decodeProperties(reader))
+                : null;
+    }
 }

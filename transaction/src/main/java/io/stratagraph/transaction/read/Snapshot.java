@@ -131,7 +131,7 @@ public final class Snapshot {
         return this.<@Nullable VertexRecord>readIds(
                 keys,
                 new ReadOperation.Vertices(filters == null ? query : filters.storageQuery(), List.of()),
-                new VertexRecords(keys, filters, mayPostpone));
+                new VertexRecords(keys, query, filters, mayPostpone));
     }
 
     public CompletableFuture<List<Boolean>> testVertices(List<ElementId> ids, VertexQuery query) {

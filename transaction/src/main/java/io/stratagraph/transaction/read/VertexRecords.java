@@ -4,6 +4,7 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.IdList;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.protocol.storage.VertexResults;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,11 +18,15 @@ public final class VertexRecords extends DecodedValues<@Nullable VertexRecord> {
     private final @Nullable FrontFilters filters;
     private final boolean mayPostpone;
 
-    VertexRecords(IdList ids, @Nullable FrontFilters filters, boolean mayPostpone) {
+    /** A step that reads one key uses its value, so keeping that encoded would only add a copy. */
+    private final boolean hasOneKey;
+
+    VertexRecords(IdList ids, VertexQuery query, @Nullable FrontFilters filters, boolean mayPostpone) {
         super(ids.size());
         this.ids = ids;
         this.filters = filters;
         this.mayPostpone = mayPostpone;
+        this.hasOneKey = query.propertyKeys() != null && query.propertyKeys().size() == 1;
     }
 
     /** Sets the result that a storage node would return for the read's operation. */
@@ -31,7 +36,8 @@ public final class VertexRecords extends DecodedValues<@Nullable VertexRecord> {
 
     @Override
     public void readValue(int index, ByteReader reader) {
-        setRecord(index, VertexResults.readRecord(reader, ids.get(index)));
+        ElementId id = ids.get(index);
+        setRecord(index, hasOneKey ? VertexResults.decodeRecord(reader, id) : VertexResults.readRecord(reader, id));
     }
 
     @Override

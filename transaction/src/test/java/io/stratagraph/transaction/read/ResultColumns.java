@@ -4,13 +4,14 @@ import io.stratagraph.model.IdList;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.query.AdjacencyPage;
 import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.VertexQuery;
 
 /** Creates the result columns of reads that never reach storage. */
 public final class ResultColumns {
     private ResultColumns() {}
 
     public static VertexRecords createRecords(IdList ids) {
-        return new VertexRecords(ids, null, false);
+        return new VertexRecords(ids, VertexQuery.WHOLE, null, false);
     }
 
     public static VertexMatches createMatches(IdList ids) {
