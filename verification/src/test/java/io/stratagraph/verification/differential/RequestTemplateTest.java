@@ -11,8 +11,10 @@ import io.stratagraph.front.server.lane.MessageHeader;
 import io.stratagraph.front.server.request.RequestCompiler;
 import io.stratagraph.front.server.request.RequestTemplates;
 import io.stratagraph.front.server.wire.GraphBinaryFormat;
-import io.stratagraph.front.server.wire.GraphBinaryLiterals;
-import io.stratagraph.front.server.wire.GraphBinaryLiterals.Literal;
+import io.stratagraph.front.server.wire.GraphSonFormat;
+import io.stratagraph.front.server.wire.Literal;
+import io.stratagraph.front.server.wire.MessageLiterals;
+import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.Slots;
 import io.stratagraph.query.language.Query;
@@ -21,6 +23,7 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.sql.Timestamp;
 import java.time.Duration;
 import java.time.Instant;
@@ -38,6 +41,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.UUID;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.tinkerpop.gremlin.process.traversal.AnonymousTraversalSource;
@@ -51,6 +55,7 @@ import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
 import org.apache.tinkerpop.gremlin.util.Tokens;
 import org.apache.tinkerpop.gremlin.util.message.RequestMessage;
 import org.apache.tinkerpop.gremlin.util.ser.GraphBinaryMessageSerializerV1;
+import org.apache.tinkerpop.gremlin.util.ser.GraphSONMessageSerializerV3;
 import org.apache.tinkerpop.gremlin.util.ser.NettyBufferFactory;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -82,7 +87,9 @@ class RequestTemplateTest {
             (data, g) -> new WriteGenerator(data).generateWrite(g),
             (data, g) -> new WriteGenerator(data).generateInsertion(g),
             (data, g) -> new InterleavingGenerator(data).generateWrite(g),
-            (data, g) -> new EquivalentFormGenerator(data).generateWrite(g));
+            (data, g) -> new EquivalentFormGenerator(data).generateWrite(g),
+            (data, g) -> new AccessPathGenerator(data).generateRead(g),
+            (data, g) -> new AccessPathGenerator(data).generateWrite(g));
 
     private static final List<@Nullable Object> VALUES = Arrays.asList(
             null,
@@ -100,7 +107,7 @@ class RequestTemplateTest {
             1L,
             -1L,
             Long.MAX_VALUE,
-            1_234_567_000L,
+            11_234_567_000L,
             1.5f,
             0.0,
             -0.0,
@@ -135,7 +142,59 @@ class RequestTemplateTest {
             Map.of("value", "1"),
             P.gt(1));
 
+    /** What may stand in a script in place of a literal. */
+    private static final List<String> SPELLINGS = List.of(
+            "0",
+            "-0",
+            "7",
+            "-7",
+            "07",
+            "0x7",
+            "1_0",
+            "7L",
+            "7n",
+            "7.",
+            "7.5",
+            "-0.0",
+            "07.5",
+            "7.5.1",
+            "7.5f",
+            "7e2",
+            "7..8",
+            "2147483647",
+            "2147483648",
+            "-2147483648",
+            "-2147483649",
+            "9223372036854775807",
+            "9223372036854775808",
+            "-9223372036854775808",
+            "1234567000",
+            "11234567000",
+            "1234567000.0",
+            "-",
+            "''",
+            "'a'",
+            "'é😀'",
+            "'a\\'b'",
+            "'a\"b'",
+            "\"a\"",
+            "'a\nb'",
+            "'a // b'",
+            "'a', 'b'",
+            "'Neptune#fts x'",
+            "'probe1234567000'",
+            "'" + "x".repeat(1025) + "'",
+            "null",
+            "UUID('00000000-0000-0000-0000-00000000000A')",
+            "UUID('0-0-0-0-a')",
+            "datetime('2020-01-01T00:00:00+02:00')",
+            "datetime('2020-02-30T00:00:00Z')",
+            "datetime('2020-01-01T00:00:00.123456789-00:30')",
+            "datetime('2020-01-01T24:00:00Z')",
+            "datetime('2020-01-01')");
+
     private RequestTemplates templates = new RequestTemplates(TIMEOUT_MILLIS);
+    private WireFormat format = GraphBinaryFormat.STANDARD;
     private int boundMutantCount;
 
     static IntStream getGeneratorIndexes() {
@@ -169,6 +228,8 @@ class RequestTemplateTest {
                 "g.V(x, y).local(outE('a').has('time', gte(z)).limit(20).inV()).dedup().has('risk', between(y, z)).count()",
                 "g.with('evaluationTimeout', 20).with('materializeProperties', 'tokens').V().has('user', 'email', x)",
                 "g.V(x).repeat(out().dedup()).until(hasId(y)).limit(1).path()",
+                "g.V([x, y]).out().has('a', within(x, y, z)).has('b', without([z]))",
+                "g.V().has('user', 'email', within(x, y, z, 'o', 'p', 'q', 'r', 's', 't', 'u'))",
                 "g.V(x).property(single, 'time', z).addE('paid').to(V(y)).property('time', z).count()",
                 "g.V(y).property('ip', z).mergeE([(T.label): 'a', (OUT): x, (IN): y]).option(Merge.onCreate, [time: z])",
                 "g.mergeV([(T.id): x, email: y]).option(Merge.onCreate, [(T.id): x, email: y]).option(Merge.onMatch, [a: z])",
@@ -188,6 +249,81 @@ class RequestTemplateTest {
                             .isTrue();
                     compareMutants(message, driver, new Random(script.hashCode() + DRIVERS.indexOf(driver)));
                 }
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("getGeneratorIndexes")
+    void bindsWhatTheCompilerBuildsFromRandomGraphSon(int generatorIndex) throws Exception {
+        format = GraphSonFormat.TYPED;
+        GraphTraversalSource g = AnonymousTraversalSource.traversal().with(EmptyGraph.instance());
+        for (int seed = 0; seed < Integer.getInteger("templates.seedCount", 30); seed++) {
+            Bytecode bytecode = GENERATORS
+                    .get(generatorIndex)
+                    .apply(new RandomData(Slots.hash(seed), false), g)
+                    .asAdmin()
+                    .getBytecode();
+            byte[] message = encodeRequest(Tokens.OPS_BYTECODE, Map.of(Tokens.ARGS_GREMLIN, bytecode));
+            DriverProfile driver = DRIVERS.get(seed / SEEDS_PER_CACHE % DRIVERS.size());
+            templates = seed % SEEDS_PER_CACHE == 0 ? new RequestTemplates(TIMEOUT_MILLIS) : templates;
+            trainTemplate(message, driver, SEEDS_PER_CACHE * MAX_TRAINING_COUNT);
+            compareTextMutants(message, driver, new Random(seed));
+        }
+        assertThat(boundMutantCount).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "g.V(%s).outE('a').has('time', gte(%s)).limit(20).inV().has('risk', within(%s, 99)).count() // 5",
+                "g.V(%s).property('a', %s).addE('e').property(\"b\", %s).to(V(77))",
+                "g.mergeV([(T.id): %s, email: %s]).option(Merge.onMatch, [a: %s])"
+            })
+    void bindsNewLiteralsInTheTextOfAScript(String pattern) throws Exception {
+        List<List<String>> samples = List.of(
+                List.of("1", "2", "3", "-40", "500", "6000"),
+                List.of("'k'", "'l'", "'m'", "'é'", "'a b'", "'long value'"),
+                List.of("3000000000", "1L", "1.5", "-4000000000", "5000000000L", "-0.25"),
+                List.of(
+                        "\"k\"",
+                        "datetime('2021-01-01T00:00:00Z')",
+                        "UUID('00000000-0000-0000-0000-000000000001')",
+                        "\"other\"",
+                        "datetime('2022-03-04T05:06:07.5+01:00')",
+                        "UUID('00000000-0000-0000-0000-000000000002')"));
+        for (WireFormat newFormat : List.of(GraphBinaryFormat.STANDARD, GraphSonFormat.TYPED)) {
+            format = newFormat;
+            templates = new RequestTemplates(TIMEOUT_MILLIS);
+            for (List<String> sample : samples) {
+                DriverProfile driver = DRIVERS.get(pattern.length() % DRIVERS.size());
+                trainTemplate(
+                        encodeScript(pattern, sample.subList(0, 3)), driver, SEEDS_PER_CACHE * MAX_TRAINING_COUNT);
+                assertThat(compareMessage(encodeScript(pattern, sample.subList(3, 6)), driver))
+                        .as("sample=%s", sample)
+                        .isTrue();
+                for (int index = 0; index < 3 * SPELLINGS.size(); index++) {
+                    List<String> literals = new ArrayList<>(sample.subList(0, 3));
+                    literals.set(index % 3, SPELLINGS.get(index / 3));
+                    compareMessage(encodeScript(pattern, literals), driver);
+                }
+                compareTextMutants(encodeScript(pattern, sample.subList(0, 3)), driver, new Random(1));
+            }
+        }
+    }
+
+    @Test
+    void bindsTheMembersOfBindings() throws Exception {
+        String script = "g.V(x).mergeV(y).has('a', within(z))";
+        Function<Integer, List<?>> createValues = number -> List.of(
+                List.of(number, number + 1), Map.of("email", "e" + number), List.of("a" + number, number + 0.5));
+        for (WireFormat newFormat : List.of(GraphBinaryFormat.STANDARD, GraphSonFormat.TYPED)) {
+            format = newFormat;
+            for (DriverProfile driver : DRIVERS) {
+                templates = new RequestTemplates(TIMEOUT_MILLIS);
+                trainTemplate(encodeQuery(script, createValues.apply(1), true), driver, MAX_TRAINING_COUNT);
+                assertThat(compareMessage(encodeQuery(script, createValues.apply(100), true), driver))
+                        .isTrue();
             }
         }
     }
@@ -235,8 +371,10 @@ class RequestTemplateTest {
     private void compareMutants(byte[] message, DriverProfile driver, Random random) throws IOException {
         List<Literal> literals;
         try {
-            literals = GraphBinaryLiterals.decodeRequest(Unpooled.wrappedBuffer(message), Map.of())
-                    .literals();
+            literals = new MessageLiterals(format, Unpooled.wrappedBuffer(message))
+                    .getLiterals().stream()
+                            .filter(literal -> literal.form() instanceof Literal.Binary)
+                            .toList();
         } catch (RuntimeException _) {
             return;
         }
@@ -262,6 +400,35 @@ class RequestTemplateTest {
         }
     }
 
+    /** Replaces a literal by other text, without regard to the syntax or to the length that precedes a script. */
+    private void compareTextMutants(byte[] message, DriverProfile driver, Random random) {
+        List<Literal> literals;
+        try {
+            literals = new MessageLiterals(format, Unpooled.wrappedBuffer(message)).getLiterals();
+        } catch (RuntimeException _) {
+            return;
+        }
+        for (int count = 0; count < 5 * MUTATION_COUNT; count++) {
+            Literal target = literals.get(random.nextInt(literals.size()));
+            Literal source = literals.get(random.nextInt(literals.size()));
+            byte[] text = random.nextBoolean()
+                    ? Arrays.copyOfRange(message, source.start(), source.end())
+                    : SPELLINGS
+                            .get(random.nextInt(SPELLINGS.size()))
+                            .replace("'", "")
+                            .getBytes(StandardCharsets.UTF_8);
+            byte[] mutant = ByteBufUtil.getBytes(Unpooled.buffer()
+                    .writeBytes(message, 0, target.start())
+                    .writeBytes(text)
+                    .writeBytes(message, target.end(), message.length - target.end()));
+            boundMutantCount += compareMessage(mutant, driver) && !Arrays.equals(mutant, message) ? 1 : 0;
+        }
+    }
+
+    private byte[] encodeScript(String pattern, List<String> literals) throws Exception {
+        return encodeRequest(Tokens.OPS_EVAL, Map.of(Tokens.ARGS_GREMLIN, pattern.formatted(literals.toArray())));
+    }
+
     private static byte[] replaceLiterals(byte[] message, Map<Literal, @Nullable Object> replacements)
             throws IOException {
         ByteBuf output = Unpooled.buffer();
@@ -282,11 +449,11 @@ class RequestTemplateTest {
         ByteBuf content = message.length % 2 == 0
                 ? Unpooled.wrappedBuffer(message)
                 : Unpooled.directBuffer().writeBytes(message);
-        RequestCompiler bound = templates.tryBindRequest(content, driver);
+        RequestCompiler bound = templates.tryBindRequest(format, content, driver);
         content.release();
         if (bound != null) {
-            RequestCompiler decoded = new RequestCompiler(
-                    GraphBinaryFormat.STANDARD.decodeRequest(Unpooled.wrappedBuffer(message), driver), TIMEOUT_MILLIS);
+            RequestCompiler decoded =
+                    new RequestCompiler(format.decodeRequest(Unpooled.wrappedBuffer(message), driver), TIMEOUT_MILLIS);
             assertThat(describeRequest(bound)).isEqualTo(describeRequest(decoded));
         }
         return bound != null;
@@ -345,7 +512,7 @@ class RequestTemplateTest {
         return value.getClass().getSimpleName() + describeValue(members, nodeNumbers);
     }
 
-    private static byte[] encodeQuery(String script, List<?> values, boolean isScript) throws Exception {
+    private byte[] encodeQuery(String script, List<?> values, boolean isScript) throws Exception {
         Map<String, Object> bindings = Map.of("x", values.get(0), "y", values.get(1), "z", values.get(2));
         Map<String, Object> usedBindings = new HashMap<>(bindings);
         usedBindings.keySet().retainAll(List.of(script.split("\\W+")));
@@ -356,12 +523,14 @@ class RequestTemplateTest {
                         Tokens.OPS_BYTECODE, Map.of(Tokens.ARGS_GREMLIN, Query.parseTraversal(script, bindings)));
     }
 
-    private static byte[] encodeRequest(String operation, Map<String, Object> arguments) throws Exception {
+    private byte[] encodeRequest(String operation, Map<String, Object> arguments) throws Exception {
         RequestMessage.Builder request = RequestMessage.build(operation)
                 .overrideRequestId(new UUID(operation.length(), arguments.size()))
                 .addArg(Tokens.ARGS_BATCH_SIZE, 64);
         arguments.forEach(request::addArg);
-        ByteBuf message = new GraphBinaryMessageSerializerV1()
+        ByteBuf message = (format instanceof GraphBinaryFormat
+                        ? new GraphBinaryMessageSerializerV1()
+                        : new GraphSONMessageSerializerV3())
                 .serializeRequestAsBinary(request.create(), ByteBufAllocator.DEFAULT);
         Objects.requireNonNull(MessageHeader.readFormat(message));
         byte[] bytes = ByteBufUtil.getBytes(message);

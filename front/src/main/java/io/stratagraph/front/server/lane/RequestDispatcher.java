@@ -113,8 +113,8 @@ public final class RequestDispatcher {
 
     /** See {@link RequestTemplates#tryBindRequest}. */
     @Nullable
-    RequestCompiler tryBindRequest(ByteBuf content, DriverProfile driver) {
-        RequestCompiler bound = templates.tryBindRequest(content, driver);
+    RequestCompiler tryBindRequest(WireFormat format, ByteBuf content, DriverProfile driver) {
+        RequestCompiler bound = templates.tryBindRequest(format, content, driver);
         if (bound != null) {
             metrics.recordTemplateMatch();
         }

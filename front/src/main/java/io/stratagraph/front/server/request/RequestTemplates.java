@@ -5,8 +5,12 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.stratagraph.front.server.driver.DriverArgumentCheck;
 import io.stratagraph.front.server.driver.DriverProfile;
-import io.stratagraph.front.server.wire.GraphBinaryLiterals;
-import io.stratagraph.front.server.wire.GraphBinaryLiterals.Literal;
+import io.stratagraph.front.server.wire.GraphBinaryFormat;
+import io.stratagraph.front.server.wire.Literal;
+import io.stratagraph.front.server.wire.LiteralReader;
+import io.stratagraph.front.server.wire.MessageLiterals;
+import io.stratagraph.front.server.wire.TextForm;
+import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.model.Slots;
 import io.stratagraph.query.language.Query;
@@ -15,15 +19,15 @@ import io.stratagraph.query.plan.cache.PreparedQuery;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import org.apache.tinkerpop.gremlin.util.Tokens;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Binds the plans of one lane's recurring GraphBinary requests straight from their bytes. Confined to the lane's loop.
+ * Binds the plans of one lane's recurring requests straight from their bytes. Confined to the lane's loop.
  *
  * <p>A <b>template</b> is a message with a gap at each literal that the compiler only copies into the plan. All its other bytes
  * are equal in a request that matches, so that request has passed every check that does not depend on those literals. Any other
@@ -42,27 +46,24 @@ public final class RequestTemplates {
     static final int MIN_SAMPLE_INTERVAL = 16;
 
     private static final int MAX_SAMPLE_INTERVAL = 1_024;
+    private static final int MAX_COLLECTION_USE_COUNT = 2;
     private static final int SHAPE_COUNTER_COUNT = 1_024;
 
-    /** @param parameterIndexes for each gap. Gaps with the same parameter must hold equal literals */
+    /** @param parameterIndexes for each gap, or -1 for a {@link Literal.Frame}. Gaps with the same parameter must hold equal literals */
+    @SuppressWarnings("ArrayRecordComponent") // Templates are never compared.
     private record Template(
             String operation,
             RequestOptions options,
             PreparedQuery prepared,
-            List<Integer> parameterIndexes,
+            int[] parameterIndexes,
             int parameterCount) {}
-
-    private record ParsedMessage(RequestCompiler compiler, List<Literal> literals) {
-        PreparedQuery.Sample toSample() {
-            return new PreparedQuery.Sample(
-                    compiler.getQuery(), literals.stream().map(Literal::value).toList());
-        }
-    }
 
     private final long defaultTimeoutMillis;
 
     /** What a driver may have meant differently is refused, so each has its own templates. */
-    private final Map<DriverProfile, TemplateTrie<Template>> tries = new HashMap<>();
+    private final Map<DriverProfile, TemplateTrie<Template>> binaryTries = new HashMap<>();
+
+    private final Map<DriverProfile, TemplateTrie<Template>> jsonTries = new HashMap<>();
 
     /** The hash of the last shape that was sampled at each index, and how often it was. */
     private final long[] shapeHashes = new long[SHAPE_COUNTER_COUNT];
@@ -79,22 +80,22 @@ public final class RequestTemplates {
         this.defaultTimeoutMillis = defaultTimeoutMillis;
     }
 
-    /** Returns the compiled form of the GraphBinary {@code content}, or null if the caller must decode it. Consumes nothing. */
-    public @Nullable RequestCompiler tryBindRequest(ByteBuf content, DriverProfile driver) {
-        int byteCount = content.readableBytes();
-        if (byteCount > MAX_MESSAGE_BYTES
-                || byteCount <= GraphBinaryLiterals.ID_END_OFFSET
-                || content.getByte(content.readerIndex()) != GraphBinaryLiterals.VERSION_BYTE) {
+    /** Returns the compiled form of {@code content}, or null if the caller must decode it. Consumes nothing. */
+    public @Nullable RequestCompiler tryBindRequest(WireFormat format, ByteBuf content, DriverProfile driver) {
+        if (content.readableBytes() > MAX_MESSAGE_BYTES) {
             return null;
         }
         // A frame that arrived in several reads is in a direct buffer.
         ByteBuf message = content.hasArray() ? content : Unpooled.wrappedBuffer(ByteBufUtil.getBytes(content));
-        RequestCompiler bound = tryMatch(message, driver);
+        if (MessageLiterals.findBodyStart(format, message) < 0) {
+            return null;
+        }
+        RequestCompiler bound = tryMatch(format, message, driver);
         if (bound == null && ++missCount >= sampleInterval) {
             missCount = 0;
             sampleInterval = Math.min(MAX_SAMPLE_INTERVAL, sampleInterval + 1);
             try {
-                sampleMessage(message, driver);
+                sampleMessage(format, message, driver);
             } catch (RuntimeException | StackOverflowError _) {
                 // The request is invalid, or rejects a probe. Compiling it with its own literals tells which.
             }
@@ -102,24 +103,28 @@ public final class RequestTemplates {
         return bound;
     }
 
-    private @Nullable RequestCompiler tryMatch(ByteBuf message, DriverProfile driver) {
-        TemplateTrie<Template> trie = tries.get(driver);
+    private @Nullable RequestCompiler tryMatch(WireFormat format, ByteBuf message, DriverProfile driver) {
+        TemplateTrie<Template> trie = getTries(format).get(driver);
         if (trie == null) {
             return null;
         }
         List<Object> gapValues = new ArrayList<>();
+        LiteralReader reader = new LiteralReader(message);
         Template template = trie.find(
                 message.array(),
-                getBodyStart(message),
-                getEnd(message),
-                new GraphBinaryLiterals.Reader(message),
+                MessageLiterals.findBodyStart(format, message),
+                MessageLiterals.getEnd(message),
+                reader,
                 gapValues);
         if (template == null) {
             return null;
         }
         @Nullable Object[] values = new Object[template.parameterCount];
         for (int gapIndex = 0; gapIndex < gapValues.size(); gapIndex++) {
-            int index = template.parameterIndexes.get(gapIndex);
+            int index = template.parameterIndexes[gapIndex];
+            if (index < 0) {
+                continue;
+            }
             if (values[index] != null && !gapValues.get(gapIndex).equals(values[index])) {
                 return null;
             }
@@ -129,57 +134,72 @@ public final class RequestTemplates {
         if (plan == null) {
             return null;
         }
-        int idIndex = message.readerIndex() + 1;
-        UUID id = new UUID(message.getLong(idIndex), message.getLong(idIndex + Long.BYTES));
         return new RequestCompiler(
-                new WireRequest(id, template.operation, Map.of(), message.readableBytes()),
+                new WireRequest(reader.getRequestId(), template.operation, Map.of(), message.readableBytes()),
                 template.prepared.getQuery(),
                 template.options,
                 plan);
     }
 
-    private void sampleMessage(ByteBuf message, DriverProfile driver) {
-        ParsedMessage parsed = parseMessage(message, driver, Map.of());
-        if (!isCacheable(parsed.compiler)) {
+    private Map<DriverProfile, TemplateTrie<Template>> getTries(WireFormat format) {
+        return format instanceof GraphBinaryFormat ? binaryTries : jsonTries;
+    }
+
+    private void sampleMessage(WireFormat format, ByteBuf message, DriverProfile driver) {
+        MessageLiterals literals = new MessageLiterals(format, message);
+        RequestCompiler compiler = createCompiler(format, literals.getRequest(), driver);
+        if (!isCacheable(compiler)) {
             return;
         }
-        List<Object> opaqueValues = parsed.toSample().findOpaqueValues();
-        List<Literal> gaps = parsed.literals.stream()
-                .filter(literal -> opaqueValues.contains(literal.value()))
-                .toList();
-        List<Integer> parameterIndexes =
-                gaps.stream().map(gap -> opaqueValues.indexOf(gap.value())).toList();
-        if (!countShape(hashShape(message, gaps) + parameterIndexes.hashCode())) {
+        List<Object> opaqueValues = createSample(compiler, literals, Map.of()).findOpaqueValues();
+        List<Literal> gaps = literals.findGaps(opaqueValues);
+        if (gaps == null) {
             return;
         }
-        RequestOptions options = parsed.compiler.getOptions();
+        int[] parameterIndexes =
+                gaps.stream().mapToInt(gap -> opaqueValues.indexOf(gap.value())).toArray();
+        int bodyStart = MessageLiterals.findBodyStart(format, message);
+        if (!countShape(hashShape(message, bodyStart, gaps) + Arrays.hashCode(parameterIndexes))) {
+            return;
+        }
+        RequestOptions options = compiler.getOptions();
         PreparedQuery prepared = PreparedQuery.tryPrepare(
                 opaqueValues,
-                probes -> parseMessage(message, driver, probes).toSample(),
+                probes ->
+                        createSample(createCompiler(format, literals.decodeRequest(probes), driver), literals, probes),
                 options.materializesProperties());
         if (prepared == null) {
             return;
         }
         if (totalBytes + message.readableBytes() > MAX_TOTAL_BYTES) {
             // The templates that are still in use return within a few samples.
-            tries.clear();
+            binaryTries.clear();
+            jsonTries.clear();
             Arrays.fill(shapeCounts, 0);
             totalBytes = 0;
         }
         totalBytes += message.readableBytes();
         sampleInterval = MIN_SAMPLE_INTERVAL;
         Template template = new Template(
-                parsed.compiler.getMessage().operation(), options, prepared, parameterIndexes, opaqueValues.size());
-        tries.computeIfAbsent(driver, _ -> new TemplateTrie<>())
-                .put(message.array(), getBodyStart(message), getEnd(message), gaps, template);
+                compiler.getMessage().operation(), options, prepared, parameterIndexes, opaqueValues.size());
+        getTries(format)
+                .computeIfAbsent(driver, _ -> new TemplateTrie<>())
+                .put(message.array(), bodyStart, MessageLiterals.getEnd(message), gaps, template);
     }
 
-    private ParsedMessage parseMessage(ByteBuf message, DriverProfile driver, Map<Object, Object> replacements) {
-        GraphBinaryLiterals decoded = GraphBinaryLiterals.decodeRequest(message, replacements);
-        WireRequest request = decoded.request();
-        WireRequest checked =
-                request.withArguments(DriverArgumentCheck.checkArguments(request.arguments(), driver, true));
-        return new ParsedMessage(new RequestCompiler(checked, defaultTimeoutMillis), decoded.literals());
+    private RequestCompiler createCompiler(WireFormat format, WireRequest request, DriverProfile driver) {
+        Map<?, ?> arguments =
+                DriverArgumentCheck.checkArguments(request.arguments(), driver, format instanceof GraphBinaryFormat);
+        return new RequestCompiler(request.withArguments(arguments), defaultTimeoutMillis);
+    }
+
+    private static PreparedQuery.Sample createSample(
+            RequestCompiler compiler, MessageLiterals literals, Map<Object, Object> replacements) {
+        return new PreparedQuery.Sample(
+                compiler.getQuery(),
+                literals.getLiterals().stream()
+                        .map(literal -> replacements.getOrDefault(literal.value(), literal.value()))
+                        .toList());
     }
 
     private static boolean isCacheable(RequestCompiler compiler) {
@@ -192,8 +212,11 @@ public final class RequestTemplates {
         // With a range, or a collection that is used often, a short script has a large plan.
         Query query = compiler.getQuery();
         return !(message.arguments().get(Tokens.ARGS_GREMLIN) instanceof String script && script.contains(".."))
-                && query.getBindings().values().stream()
-                        .noneMatch(value -> value instanceof Collection || value instanceof Map);
+                && query.getBindings().entrySet().stream()
+                        .noneMatch(binding ->
+                                (binding.getValue() instanceof Collection || binding.getValue() instanceof Map)
+                                        && Collections.frequency(query.getBindingUses(), binding.getKey())
+                                                > MAX_COLLECTION_USE_COUNT);
     }
 
     /** Returns whether to prepare the shape now, which is whenever its count of samples reaches a power of two above 1. */
@@ -205,21 +228,14 @@ public final class RequestTemplates {
         return count > 1 && Integer.bitCount(count) == 1;
     }
 
-    private static long hashShape(ByteBuf message, List<Literal> gaps) {
+    private static long hashShape(ByteBuf message, int bodyStart, List<Literal> gaps) {
         long hash = 0;
-        int position = getBodyStart(message);
+        int position = bodyStart;
         for (Literal gap : gaps) {
             hash = Slots.hash(hash + Slots.hash(message.array(), position, gap.start() - position));
+            hash += gap.form() instanceof TextForm form ? form.ordinal() : 0;
             position = gap.end();
         }
-        return Slots.hash(hash + Slots.hash(message.array(), position, getEnd(message) - position));
-    }
-
-    private static int getBodyStart(ByteBuf message) {
-        return message.arrayOffset() + message.readerIndex() + GraphBinaryLiterals.ID_END_OFFSET;
-    }
-
-    private static int getEnd(ByteBuf message) {
-        return message.arrayOffset() + message.writerIndex();
+        return Slots.hash(hash + Slots.hash(message.array(), position, MessageLiterals.getEnd(message) - position));
     }
 }

@@ -1,27 +1,26 @@
 package io.stratagraph.front.server.request;
 
-import io.stratagraph.front.server.wire.GraphBinaryLiterals;
-import io.stratagraph.front.server.wire.GraphBinaryLiterals.Literal;
+import io.stratagraph.front.server.wire.Literal;
+import io.stratagraph.front.server.wire.LiteralReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.apache.tinkerpop.gremlin.structure.io.binary.DataType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node of a radix tree over byte strings with gaps, each of which matches any one literal of its type. A match takes one
+ * A node of a radix tree over byte strings with gaps, each of which matches any one literal of its form. A match takes one
  * comparison per run of constant bytes. It prefers a gap, and backtracks, so it visits each node at most once.
  */
 final class TemplateTrie<V> {
+    private record Gap<V>(Literal.Form form, TemplateTrie<V> successor) {}
+
     private byte[] prefix;
 
     /** The nodes that can follow {@code prefix} directly. Their prefixes have distinct first bytes. */
-    private List<TemplateTrie<V>> children = new ArrayList<>(0);
+    private ArrayList<TemplateTrie<V>> children = new ArrayList<>(0);
 
-    /** The node that can follow {@code prefix} after a gap. The prefix ends with the code of {@code gapType}. */
-    private @Nullable TemplateTrie<V> afterGap;
-
-    private DataType gapType = DataType.UNSPECIFIED_NULL;
+    /** The nodes that can follow {@code prefix} after a gap. The forms of those gaps are distinct. */
+    private ArrayList<Gap<V>> gaps = new ArrayList<>(0);
 
     /** The value of the string that ends with {@code prefix}. */
     private @Nullable V value;
@@ -34,15 +33,12 @@ final class TemplateTrie<V> {
         this.prefix = prefix;
     }
 
-    /** Sets the value of the {@code bytes} in [start, end) with a gap at each of {@code gaps}, which are in order. */
-    void put(byte[] bytes, int start, int end, List<Literal> gaps, V newValue) {
+    /** Sets the value of the {@code bytes} in [start, end) with a gap at each of {@code literals}, which are in order. */
+    void put(byte[] bytes, int start, int end, List<Literal> literals, V newValue) {
         TemplateTrie<V> node = this;
         int position = start;
-        for (Literal gap : gaps) {
-            node = node.addRun(bytes, position, gap.start());
-            node.gapType = gap.type();
-            node.afterGap = node.afterGap == null ? new TemplateTrie<>() : node.afterGap;
-            node = node.afterGap;
+        for (Literal gap : literals) {
+            node = node.addRun(bytes, position, gap.start()).addGap(gap.form());
             position = gap.end();
         }
         node.addRun(bytes, position, end).value = newValue;
@@ -50,28 +46,42 @@ final class TemplateTrie<V> {
 
     /** Returns the value of the {@code bytes} in [start, end), or null. It appends the literals in the gaps to {@code gapValues}. */
     @Nullable
-    V find(byte[] bytes, int start, int end, GraphBinaryLiterals.Reader reader, List<Object> gapValues) {
+    V find(byte[] bytes, int start, int end, LiteralReader reader, List<Object> gapValues) {
         TemplateTrie<V> node = this;
-        for (int position = start; node != null; node = node.findChild(bytes[position])) {
+        for (int position = start; node != null; node = position < end ? node.findChild(bytes[position]) : null) {
             int length = node.prefix.length;
             if (length > end - position || !Arrays.equals(node.prefix, 0, length, bytes, position, position + length)) {
                 return null;
             }
             position += length;
-            if (position == end) {
+            if (position == end && node.value != null) {
                 return node.value;
             }
-            Object literal = node.afterGap == null ? null : reader.tryReadLiteral(node.gapType, position);
-            if (node.afterGap != null && literal != null) {
-                gapValues.add(literal);
-                V found = node.afterGap.find(bytes, reader.getPosition(), end, reader, gapValues);
-                if (found != null) {
-                    return found;
+            for (int index = 0; index < node.gaps.size(); index++) {
+                Gap<V> gap = node.gaps.get(index);
+                Object literal = reader.tryReadLiteral(gap.form, position);
+                if (literal != null) {
+                    gapValues.add(literal);
+                    V found = gap.successor.find(bytes, reader.getPosition(), end, reader, gapValues);
+                    if (found != null) {
+                        return found;
+                    }
+                    gapValues.removeLast();
                 }
-                gapValues.removeLast();
             }
         }
         return null;
+    }
+
+    /** Returns the node that follows a gap of {@code form}. */
+    private TemplateTrie<V> addGap(Literal.Form form) {
+        for (Gap<V> gap : gaps) {
+            if (gap.form.equals(form)) {
+                return gap.successor;
+            }
+        }
+        gaps.add(new Gap<>(form, new TemplateTrie<>()));
+        return gaps.getLast().successor;
     }
 
     private @Nullable TemplateTrie<V> findChild(byte firstByte) {
@@ -85,7 +95,7 @@ final class TemplateTrie<V> {
 
     /** Returns the node at which the {@code bytes} in [start, end) end, counting from the start of this node's prefix. */
     private TemplateTrie<V> addRun(byte[] bytes, int start, int end) {
-        if (children.isEmpty() && afterGap == null && value == null && prefix.length == 0) {
+        if (children.isEmpty() && gaps.isEmpty() && value == null && prefix.length == 0) {
             prefix = Arrays.copyOfRange(bytes, start, end);
             return this;
         }
@@ -108,12 +118,11 @@ final class TemplateTrie<V> {
     private void splitPrefix(int length) {
         TemplateTrie<V> suffix = new TemplateTrie<>(Arrays.copyOfRange(prefix, length, prefix.length));
         suffix.children = children;
-        suffix.afterGap = afterGap;
-        suffix.gapType = gapType;
+        suffix.gaps = gaps;
         suffix.value = value;
         prefix = Arrays.copyOf(prefix, length);
         children = new ArrayList<>(List.of(suffix));
-        afterGap = null;
+        gaps = new ArrayList<>(0);
         value = null;
     }
 }

@@ -29,7 +29,6 @@ import io.stratagraph.front.server.lane.RequestDispatcher;
 import io.stratagraph.front.server.request.ClientError;
 import io.stratagraph.front.server.request.RequestCompiler;
 import io.stratagraph.front.server.request.Responder;
-import io.stratagraph.front.server.wire.GraphBinaryFormat;
 import io.stratagraph.front.server.wire.GraphSonFormat;
 import io.stratagraph.front.server.wire.PingMessages;
 import io.stratagraph.front.server.wire.RequestHeader;
@@ -197,8 +196,7 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
             new FrameResponder(format, refusedId, false, text, requestNumber).sendError(RequestDispatcher.OVERLOADED);
             return;
         }
-        RequestCompiler bound =
-                format instanceof GraphBinaryFormat ? connection.getIntake().tryBindMessage(message, driver) : null;
+        RequestCompiler bound = connection.getIntake().tryBindMessage(format, message, driver);
         if (bound != null) {
             dispatchRequest(context, format, bound, text, requestNumber);
             return;

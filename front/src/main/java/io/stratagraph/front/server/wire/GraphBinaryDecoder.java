@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.stratagraph.front.server.driver.WireDates;
-import io.stratagraph.front.server.wire.GraphBinaryLiterals.Literal;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.StringCache;
@@ -191,7 +190,7 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
         Object value = readBareValue(type);
         depth--;
         return literalVisitor != null && value != null && LITERAL_TYPES.contains(type)
-                ? literalVisitor.apply(new Literal(type, start, input.getPosition(), value))
+                ? literalVisitor.apply(new Literal(new Literal.Binary(type), start, input.getPosition(), value))
                 : value;
     }
 

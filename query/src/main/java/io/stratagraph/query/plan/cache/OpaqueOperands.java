@@ -47,13 +47,13 @@ final class OpaqueOperands {
             Object[] arguments = step.getArguments();
             boolean isComparison = name.equals("has") && arguments.length >= 2;
             if (name.equals("V")) {
-                addIds(arguments);
+                addIds(arguments.length == 1 && arguments[0] instanceof List<?> ids ? ids.toArray() : arguments);
             } else if (name.equals("hasId") || (isComparison && arguments[0] == T.id)) {
                 idFilters.add(step);
             } else if (isComparison && !mayMergeFilters && arguments[arguments.length - 2] instanceof String key) {
                 PropertyFilter filter = PropertyFilters.tryTranslate(key, arguments[arguments.length - 1]);
                 if (filter != null) {
-                    filter.predicates().forEach(predicate -> operands.add(predicate.operand()));
+                    filter.predicates().forEach(predicate -> addOperand(predicate.operand()));
                 }
             } else if (name.equals("property") && arguments.length >= 2) {
                 addEntry(arguments[arguments.length - 2], arguments[arguments.length - 1]);
@@ -65,6 +65,15 @@ final class OpaqueOperands {
                     visitTraversal(child, name.equals("or"));
                 }
             }
+        }
+    }
+
+    /** The members of {@code within} and {@code without} stay a list, whether or not some are equal. */
+    private void addOperand(Object operand) {
+        if (operand instanceof List<?> members) {
+            operands.addAll(members);
+        } else {
+            operands.add(operand);
         }
     }
 

@@ -25,10 +25,13 @@ record Parameter(Class<?> type, int index) {
 
     private static final int FIRST_PROBE_NUMBER = 1_234_567_000;
 
+    /** In a script and in JSON, only its size makes a number a {@code Long}. */
+    private static final long LONG_PROBE_OFFSET = 10_000_000_000L;
+
     private static final Map<Class<?>, IntFunction<Object>> PROBE_FACTORIES = Map.of(
             String.class, number -> "probe" + number,
             Integer.class, number -> number,
-            Long.class, number -> (long) number,
+            Long.class, number -> LONG_PROBE_OFFSET + number,
             Double.class, number -> (double) number,
             UUID.class, number -> new UUID(0, number),
             Date.class, number -> Date.from(Instant.ofEpochMilli(number)),

@@ -3,6 +3,7 @@ package io.stratagraph.query.plan.cache;
 import io.stratagraph.query.language.Query;
 import io.stratagraph.query.plan.QueryPlan;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +19,7 @@ public final class PreparedQuery {
     /**
      * A parsed request.
      *
-     * @param literals all scalars of the request outside the text of a script, one item per occurrence
+     * @param literals the scalars of the request that a probe would replace, one item per occurrence
      */
     public record Sample(Query query, List<Object> literals) {
         /** Returns the distinct literals that may become parameters, because all their uses are {@link OpaqueOperands}. */
@@ -32,17 +33,26 @@ public final class PreparedQuery {
 
         private boolean isOpaque(Object value, List<Object> operands) {
             int literalCount = Collections.frequency(literals, value);
-            int useCount = literalCount;
-            if (query.isScript()) {
-                Map<String, ?> bindings = query.getBindings();
-                if (Collections.frequency(bindings.values(), value) != literalCount) {
-                    return false;
-                }
-                useCount = (int) query.getBindingUses().stream()
-                        .filter(name -> value.equals(bindings.get(name)))
-                        .count();
-            }
-            return useCount == Collections.frequency(operands, value);
+            Map<String, ?> bindings = query.getBindings();
+            int boundCount = countOccurrences(bindings.values(), value);
+            // A literal in a binding counts once for each use of that binding.
+            int useCount = literalCount
+                    - boundCount
+                    + query.getBindingUses().stream()
+                            .mapToInt(name -> countOccurrences(bindings.get(name), value))
+                            .sum();
+            return literalCount >= boundCount && useCount == Collections.frequency(operands, value);
+        }
+
+        private static int countOccurrences(@Nullable Object container, Object value) {
+            return switch (container) {
+                case Collection<?> items ->
+                    items.stream()
+                            .mapToInt(item -> countOccurrences(item, value))
+                            .sum();
+                case Map<?, ?> map -> countOccurrences(map.keySet(), value) + countOccurrences(map.values(), value);
+                case null, default -> value.equals(container) ? 1 : 0;
+            };
         }
     }
 

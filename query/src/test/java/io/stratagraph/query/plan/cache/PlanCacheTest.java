@@ -20,6 +20,7 @@ class PlanCacheTest {
     @ValueSource(
             strings = {
                 "g.V(x, y).out().values('name')",
+                "g.V([x, y]).out().has('a', within(x, 2, y)).has('b', without([y]))",
                 "g.V(x).outE('paid').has('time', inside(x, y)).order().by('time', desc).by(id).limit(5)",
                 "g.V().has('user', 'email', x).has('age', gte(y)).has('name', endingWith('a'))",
                 "g.V().hasId(x).has('age', y).or(has('a', 1), has('b', 2))",
@@ -53,7 +54,6 @@ class PlanCacheTest {
                 "g.V(x).constant(x)",
                 "g.V(1234567000).constant(x)",
                 "g.V(1).out().hasId(x).hasId(2)",
-                "g.V(1).out().has('a', within(x, 2))",
                 "g.V(1).out().has('a', not(gt(x)))",
                 "g.V(1).out().or(has('a', x), has('a', gt(5)))",
                 "g.V(1).out().where(has('a', x).or().has('a', 2))",
