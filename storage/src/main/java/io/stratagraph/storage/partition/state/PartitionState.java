@@ -274,9 +274,7 @@ public final class PartitionState implements AutoCloseable {
     }
 
     private boolean mayGetRecord(TransactionKey key) {
-        return key.attemptTimestamp() >= lowWatermark
-                && prepared.find(key.id()) == null
-                && !outcomes.contains(key.id());
+        return key.attemptTimestamp() >= lowWatermark && prepared.find(key.id()) == null && !outcomes.contains(key);
     }
 
     private void applyResolve(Command.Resolve resolve) {
@@ -329,7 +327,7 @@ public final class PartitionState implements AutoCloseable {
         if (transaction != null) {
             return new TransactionStatus.Prepared(transaction.getMinCommitTimestamp());
         }
-        TransactionStatus outcome = outcomes.findStatus(key.id());
+        TransactionStatus outcome = outcomes.findStatus(key);
         return outcome == null && key.attemptTimestamp() < lowWatermark ? new TransactionStatus.NoRecord() : outcome;
     }
 
