@@ -7,6 +7,8 @@ import java.util.List;
 
 /** Reads what {@link ByteWriter} wrote. A read past the limit throws {@link MalformedDataException}. */
 public final class ByteReader {
+    private static final long CONTINUATION_BITS = 0x8080808080808080L;
+
     private final byte[] buffer;
     private final int limit;
     private int position;
@@ -68,6 +70,25 @@ public final class ByteReader {
     }
 
     public long readVarLong() {
+        if (position <= limit - Long.BYTES) {
+            long word = Long.reverseBytes((long) ByteWriter.LONG.get(buffer, position));
+            long endBits = ~word & CONTINUATION_BITS;
+            if (endBits != 0) {
+                position += Long.numberOfTrailingZeros(endBits) / Byte.SIZE + 1;
+                return joinGroups(word & (endBits ^ (endBits - 1)) & ~CONTINUATION_BITS);
+            }
+        }
+        return readVarLongByBytes();
+    }
+
+    /** Concatenates the low 7 bits of each byte of {@code groups}. */
+    private static long joinGroups(long groups) {
+        long pairs = (groups & 0x007F007F007F007FL) | (groups & 0x7F007F007F007F00L) >>> 1;
+        long quads = (pairs & 0x00003FFF00003FFFL) | (pairs & 0x3FFF00003FFF0000L) >>> 2;
+        return (quads & 0x000000000FFFFFFFL) | (quads & 0x0FFFFFFF00000000L) >>> 4;
+    }
+
+    private long readVarLongByBytes() {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {
             int next = readByte();

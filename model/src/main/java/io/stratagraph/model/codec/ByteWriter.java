@@ -67,11 +67,14 @@ public final class ByteWriter {
     /** Writes any long; a negative one takes ten bytes. */
     public void writeVarLong(long value) {
         ensureCapacity(MAX_VAR_LONG_BYTES);
+        byte[] bytes = buffer;
+        int position = size;
         while ((value & ~0x7FL) != 0) {
-            buffer[size++] = (byte) (value | 0x80);
+            bytes[position++] = (byte) (value | 0x80);
             value >>>= 7;
         }
-        buffer[size++] = (byte) value;
+        bytes[position] = (byte) value;
+        size = position + 1;
     }
 
     /** Writes a long in zigzag form, which keeps small negative values short. */
@@ -138,7 +141,12 @@ public final class ByteWriter {
 
     private void ensureCapacity(int byteCount) {
         if (byteCount > buffer.length - size) {
-            buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, byteCount), buffer.length * 2));
+            growBuffer(byteCount);
         }
+    }
+
+    /** Apart from {@link #ensureCapacity}, whose compiled code would otherwise be too large to be inlined. */
+    private void growBuffer(int byteCount) {
+        buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, byteCount), buffer.length * 2));
     }
 }
