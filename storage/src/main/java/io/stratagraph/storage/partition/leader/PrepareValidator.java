@@ -32,9 +32,10 @@ final class PrepareValidator {
                     "What the transaction read changed after startTimestamp=" + startTimestamp,
                     changed);
         }
-        Set<ElementId> droppedIds = new HashSet<>();
+        Set<ElementId> droppedIds = Set.of();
         for (Mutation mutation : contents.mutations()) {
             if (mutation instanceof Mutation.DropVertex drop) {
+                droppedIds = droppedIds.isEmpty() ? new HashSet<>() : droppedIds;
                 droppedIds.add(drop.vertex());
             } else if (mutation instanceof Mutation.CreateVertex create) {
                 ElementId id = create.vertex().id();

@@ -11,6 +11,7 @@ import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.EdgeRanges;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.VertexQuery;
+import it.unimi.dsi.fastutil.objects.ObjectArraySet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -33,6 +34,9 @@ public final class AccessSet {
 
     /** A limited read waits for an access set with more writes than this, instead of computing their keys. */
     private static final int MAX_KEYED_WRITE_COUNT = 256;
+
+    /** Searching up to this many accesses is cheaper than a hash table of them. */
+    private static final int MAX_UNHASHED_COUNT = 8;
 
     private static final byte[] LOWEST_KEY = new byte[0];
 
@@ -58,8 +62,10 @@ public final class AccessSet {
 
     /** Returns one access set per vertex and claim. */
     public static List<AccessSet> createAll(List<ReadCondition> conditions, List<Mutation> mutations) {
-        List<AccessSet> accessSets = new ArrayList<>();
-        Map<Object, AccessSet> byKey = HashMap.newHashMap(conditions.size() + 1);
+        List<AccessSet> accessSets = new ArrayList<>(2);
+        Map<Object, AccessSet> byKey = conditions.size() + mutations.size() <= MAX_UNHASHED_COUNT
+                ? null
+                : HashMap.newHashMap(conditions.size() + 1);
         for (ReadCondition condition : conditions) {
             getOrCreate(getKey(condition), byKey, accessSets).addRead(condition);
         }
@@ -69,14 +75,26 @@ public final class AccessSet {
         return accessSets;
     }
 
-    private static AccessSet getOrCreate(Object key, Map<Object, AccessSet> byKey, List<AccessSet> accessSets) {
-        AccessSet accessSet = byKey.get(key);
+    private static AccessSet getOrCreate(
+            Object key, @Nullable Map<Object, AccessSet> byKey, List<AccessSet> accessSets) {
+        AccessSet accessSet = byKey == null ? findByKey(key, accessSets) : byKey.get(key);
         if (accessSet == null) {
             accessSet = new AccessSet(key);
-            byKey.put(key, accessSet);
             accessSets.add(accessSet);
+            if (byKey != null) {
+                byKey.put(key, accessSet);
+            }
         }
         return accessSet;
+    }
+
+    private static @Nullable AccessSet findByKey(Object key, List<AccessSet> accessSets) {
+        for (int index = 0; index < accessSets.size(); index++) {
+            if (accessSets.get(index).key.equals(key)) {
+                return accessSets.get(index);
+            }
+        }
+        return null;
     }
 
     private static Object getKey(ReadCondition condition) {
@@ -221,6 +239,11 @@ public final class AccessSet {
         return (writeKinds & kind) != 0;
     }
 
+    /** Returns whether it depends only on the existence of the vertex, and does not change that. Two such access sets never conflict. */
+    boolean isBlind() {
+        return readKinds == EXISTENCE && !writesExistence();
+    }
+
     /** Returns whether the transaction creates or drops the vertex, or writes the claim. */
     public boolean writesExistence() {
         return writesKind(EXISTENCE);
@@ -244,7 +267,9 @@ public final class AccessSet {
     /** Returns the distinct scopes of the reads and writes, apart from the implied read of existence. */
     List<LockScope> getScopes() {
         if (scopes == null) {
-            Set<LockScope> distinct = new LinkedHashSet<>();
+            Set<LockScope> distinct = getAccessCount() <= MAX_UNHASHED_COUNT
+                    ? new ObjectArraySet<>(MAX_UNHASHED_COUNT)
+                    : new LinkedHashSet<>();
             for (int kinds = writeKinds; kinds != 0; kinds &= kinds - 1) {
                 distinct.add(new LockScope(true, Integer.lowestOneBit(kinds), ANY_NAME));
             }

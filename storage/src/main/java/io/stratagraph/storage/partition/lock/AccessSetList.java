@@ -46,7 +46,10 @@ final class AccessSetList {
     }
 
     void remove(AccessSet accessSet) {
-        int index = Collections.binarySearch(accessSets, accessSet, SEQUENCE_ORDER);
+        // Transactions mostly end in the order in which they began.
+        int index = accessSets.getFirst().equals(accessSet)
+                ? 0
+                : Collections.binarySearch(accessSets, accessSet, SEQUENCE_ORDER);
         accessSets.remove(index);
         if (edgeIndex != null && index < edgeIndex.byAge.size()) {
             edgeIndex.byKey.remove(edgeIndex.byAge.remove(index));

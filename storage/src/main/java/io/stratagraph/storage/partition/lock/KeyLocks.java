@@ -23,6 +23,8 @@ final class KeyLocks {
     private @Nullable Map<LockScope, AccessSetList> byScope;
 
     private int accessCount;
+    /** The access sets that are not {@linkplain AccessSet#isBlind blind}. */
+    private int nonBlindCount;
 
     /** The totals of {@link AccessSet#getPropertyWriteBytes}; {@code removedWriteBytes <= addedWriteBytes}. */
     private long addedWriteBytes;
@@ -45,6 +47,7 @@ final class KeyLocks {
     void add(AccessSet accessSet) {
         all.add(accessSet);
         accessCount += accessSet.getAccessCount();
+        nonBlindCount += accessSet.isBlind() ? 0 : 1;
         accessSet.setLocks(this, removedWriteBytes);
         addedWriteBytes += accessSet.getPropertyWriteBytes();
         if (byScope != null) {
@@ -55,6 +58,7 @@ final class KeyLocks {
     void remove(AccessSet accessSet) {
         all.remove(accessSet);
         accessCount -= accessSet.getAccessCount();
+        nonBlindCount -= accessSet.isBlind() ? 0 : 1;
         removedWriteBytes += accessSet.getPropertyWriteBytes();
         if (byScope != null) {
             for (LockScope scope : accessSet.getScopes()) {
@@ -69,6 +73,9 @@ final class KeyLocks {
     /** Returns the newest access set that conflicts with {@code requested}, or null. */
     @Nullable
     AccessSet findConflict(AccessSet requested) {
+        if (nonBlindCount == 0 && requested.isBlind()) {
+            return null;
+        }
         if (accessCount <= MAX_UNINDEXED_ACCESS_COUNT || requested.writesKind(LockScope.EXISTENCE)) {
             return all.findNewest(Long.MAX_VALUE, requested::conflictsWith);
         }
