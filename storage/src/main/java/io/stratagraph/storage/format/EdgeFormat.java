@@ -160,7 +160,12 @@ public final class EdgeFormat {
     }
 
     public ElementId getNeighbor(byte[] key) {
-        return ElementId.readFrom(seekNeighbor(key));
+        return getNeighbor(layout, key);
+    }
+
+    /** Like the other overload, on any thread. */
+    public static ElementId getNeighbor(KeyLayout layout, byte[] key) {
+        return ElementId.readFrom(seekNeighbor(layout, key));
     }
 
     /** Returns the vertex that stores the half at {@code key}. */
@@ -175,7 +180,7 @@ public final class EdgeFormat {
 
     /** Returns the prefix that {@code key} shares with the parallel edges that have the same order value. */
     public byte[] getParallelEdgePrefix(byte[] key) {
-        ByteReader reader = seekNeighbor(key);
+        ByteReader reader = seekNeighbor(layout, key);
         ElementId.skip(reader);
         return Arrays.copyOf(key, reader.getPosition());
     }
@@ -186,7 +191,7 @@ public final class EdgeFormat {
         if (getHalf(key) != Direction.OUT || key[labelEnd] == OrderType.NONE.ordinal()) {
             return null;
         }
-        ByteReader reader = seekNeighbor(key);
+        ByteReader reader = seekNeighbor(layout, key);
         int neighborOffset = reader.getPosition();
         ElementId.skip(reader);
         return swapFields(key, labelEnd, neighborOffset, reader.getPosition(), KeySpace.EDGE_BY_TARGET);
@@ -254,7 +259,7 @@ public final class EdgeFormat {
         return reader.getPosition();
     }
 
-    private ByteReader seekNeighbor(byte[] key) {
+    private static ByteReader seekNeighbor(KeyLayout layout, byte[] key) {
         ByteReader reader = layout.readOwner(key);
         ElementId.skip(reader);
         readOrderType(reader).decode(reader);

@@ -135,6 +135,10 @@ final class AdjacencyReader {
 
         @Override
         Outcome writeResult(ProbedUnits units, int key, long timestamp, ReadProgress progress, ByteWriter output) {
+            if (isNeighborExcluded(units, key, timestamp, progress)) {
+                new AdjacencyPageWriter(query, format, output).endPage(null);
+                return Outcome.WRITTEN;
+            }
             Slice head = units.findUnit(UnitKind.HEAD, key, progress);
             if (head == null) {
                 return Outcome.NEEDS_LOAD;
@@ -189,6 +193,16 @@ final class AdjacencyReader {
             return labels;
         }
 
+        private boolean isNeighborExcluded(ProbedUnits units, int key, long timestamp, ReadProgress progress) {
+            ElementId neighbor = query.neighbor();
+            return neighbor != null
+                    && labels.length == 1
+                    && cursor == null
+                    && !hasUnappliedEdges(units, key, progress)
+                    && store.getNeighborFilters()
+                            .excludesNeighbor(units.createUnitKey(key), labels[0], neighbor, timestamp);
+        }
+
         /** The edges to one neighbor in a long list take one seek, usually in blocks that RocksDB has cached. */
         private boolean trySeekNeighbor(
                 ProbedUnits units, int key, long timestamp, ReadProgress progress, ByteWriter output) {
@@ -196,6 +210,9 @@ final class AdjacencyReader {
                 return false;
             }
             progress.workUnits += SEEK_WORK_UNITS;
+            if (labels.length == 1) {
+                store.getNeighborFilters().recordSeek(units.createUnitKey(key), labels[0]);
+            }
             byte[] page = store.tryScanEdgesInline(
                     units.getHeader(key),
                     timestamp,

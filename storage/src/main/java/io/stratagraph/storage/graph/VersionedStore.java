@@ -61,6 +61,7 @@ final class VersionedStore {
     private final UndoLog log = new UndoLog();
     private final HistoryFilter historyFilter = new HistoryFilter(log);
     private final HotLists hotLists = new HotLists(log);
+    private final NeighborFilters neighborFilters;
 
     /** The log is retained from this address on. */
     private long writtenAddress = log.getEndAddress();
@@ -84,6 +85,7 @@ final class VersionedStore {
         this.cache = cache;
         this.loads = new UnitLoads(this, layout, diskReads);
         this.clientScans = new ClientScans(diskReads, log, unwrittenRows);
+        this.neighborFilters = new NeighborFilters(this, layout);
         this.initialTimestamp = initialTimestamp;
         this.floorTimestamp = initialTimestamp;
     }
@@ -132,6 +134,7 @@ final class VersionedStore {
         int labelSlot = KeyLayout.getLabelSlot(header, key, unitLength);
         log.append(KeyLayout.getBucket(header), labelSlot, timestamp, key, before, after, null);
         hotLists.applyWrite(labelSlot, key, before == null ? after : null, timestamp);
+        neighborFilters.applyWrite(labelSlot, key);
         if (after == null) {
             historyFilter.recordStructuralChange(KeyLayout.getBucket(header), timestamp);
         }
@@ -338,6 +341,10 @@ final class VersionedStore {
         return log.hasChangeAfter(KeyLayout.getBucket(header), timestamp);
     }
 
+    NeighborFilters getNeighborFilters() {
+        return neighborFilters;
+    }
+
     HistoryFilter getHistoryFilter() {
         return historyFilter;
     }
@@ -442,6 +449,7 @@ final class VersionedStore {
         floorTimestamp = Math.max(floorTimestamp, timestamp);
         log.collect(floorTimestamp, writtenAddress, 0);
         hotLists.removeUnreadLists();
+        neighborFilters.removeUnreadLists();
     }
 
     /** Drops the oldest history, whatever its age, until the log fits in {@code maxBytes} or is all dirty. Scans may retain as much again. */
