@@ -138,6 +138,12 @@ public final class IndexNode implements AutoCloseable {
         rpc.register(
                 IndexMethods.SEARCH,
                 (peer, request) -> getReplica(request.shardId()).search(request));
+        rpc.registerOneWay(IndexMethods.ANNOUNCE_TIMESTAMP, (_, announcement) -> {
+            ShardReplica replica = replicas.get(announcement.shardId());
+            if (replica != null) {
+                replica.pullAhead(announcement.epoch(), announcement.timestamp());
+            }
+        });
         rpc.registerOneWay(
                 IndexMethods.PUSH, (peer, batch) -> replicas.values().forEach(replica -> replica.push(batch)));
         rpc.register(

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a shard replica pulls. A round sends one request for each partition that needs one:
- * because a search waits, because records are known to be missing, or because the polling interval has passed.
+ * because a search waits or is announced, because records are known to be missing, or because the polling interval has passed.
  *
  * <p>A partition has one pull in flight and a pull has a bounded size, so a backlog stays on storage's disk and drains
  * at the replica's pace, in steps between which both nodes serve other requests.
@@ -162,6 +162,12 @@ final class IntentPuller {
         requiredTimestamp = Math.max(requiredTimestamp, timestamp);
         searchCountSinceRound++;
         scheduleRound();
+    }
+
+    /** Like {@link #requireFreshness} while no search waits, so the rounds are as far apart as they get. */
+    void pullAhead(long timestamp) {
+        roundDelayNanos = MAX_ROUND_DELAY_NANOS;
+        requireFreshness(timestamp);
     }
 
     /** Returns whether a pull from every partition has succeeded within {@link #MAX_PULL_AGE_NANOS}, so that the lag is meaningful. */

@@ -149,6 +149,7 @@ final class ShardReplica implements IntentPuller.Listener {
             return CompletableFuture.completedFuture(
                     new SearchResponse.SnapshotExpired("it is from before a majority of replicas restarted"));
         }
+
         if (findExpiry(request) != null || request.readTimestamp() <= getFreshTimestamp()) {
             return readPage(request);
         }
@@ -157,6 +158,13 @@ final class ShardReplica implements IntentPuller.Listener {
         }
         puller.requireFreshness(request.readTimestamp());
         return searches.add(request, runtime.getLoop().getNanos());
+    }
+
+    /** Becomes fresh at {@code timestamp} before a search needs that. */
+    void pullAhead(long timestampEpoch, long timestamp) {
+        if (timestampEpoch == epoch && !isLagging()) {
+            puller.pullAhead(timestamp);
+        }
     }
 
     /** Accepts records that a front server forwards or replays, if the shard follows their partition. */

@@ -33,6 +33,10 @@ public final class IndexMethods {
     public static final RpcMethod<SearchRequest, SearchResponse> SEARCH =
             RpcMethod.of(73, "index.search", SearchRequest.class, SearchResponse.class);
 
+    /** One-way, from feature version 4. The replica becomes fresh at a timestamp that the snapshots of searches are about to reach. */
+    public static final RpcMethod<Announcement, Void> ANNOUNCE_TIMESTAMP =
+            RpcMethod.of(127, "index.announceTimestamp", Announcement.class, Void.class);
+
     /** Delivers intent records ahead of the replica's own pull. */
     public static final RpcMethod<IntentBatch, Void> PUSH =
             RpcMethod.of(74, "index.push", IntentBatch.class, Void.class);
@@ -45,4 +49,7 @@ public final class IndexMethods {
     public static final RpcMethod<Integer, Void> REBUILD = RpcMethod.of(76, "index.rebuild", Integer.class, Void.class);
 
     private IndexMethods() {}
+
+    /** {@code timestamp} has been issued in {@code epoch}. */
+    public record Announcement(int shardId, long epoch, long timestamp) {}
 }

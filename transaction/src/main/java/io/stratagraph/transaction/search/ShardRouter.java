@@ -55,6 +55,7 @@ final class ShardRouter {
     private final NodeRuntime runtime;
     private final EventLoop loop;
     private final ClusterView view;
+    private final TimestampAnnouncer announcer;
     private final Map<Replica, Long> nextProbeNanosOfAvoided = new HashMap<>();
     private final Map<Integer, Long> lastTimeoutNanosByShard = new HashMap<>();
     private long meanLatencyNanos;
@@ -65,6 +66,7 @@ final class ShardRouter {
         this.runtime = runtime;
         this.loop = runtime.getLoop();
         this.view = view;
+        this.announcer = new TimestampAnnouncer(runtime.getRpc(), view);
     }
 
     long getEpoch(long timestamp) {
@@ -80,6 +82,12 @@ final class ShardRouter {
         HedgedSearch search = new HedgedSearch(request);
         search.startRound();
         return search.result;
+    }
+
+    /** Returns the index of the replica that searches at {@code timestamp} ask first, unless they avoid it. */
+    static int getPreferredIndex(ShardPlacement shard, long timestamp) {
+        return Math.floorMod(
+                timestamp / TIME_SLICE + shard.id(), shard.replicas().size());
     }
 
     private long getTimeoutNanos(int shardId, long startNanos) {
@@ -114,10 +122,11 @@ final class ShardRouter {
                 return;
             }
             List<String> nodeNames = shard.replicas();
-            int offset = Math.floorMod(request.readTimestamp() / TIME_SLICE + request.shardId(), nodeNames.size());
+            int preferredIndex = getPreferredIndex(shard, request.readTimestamp());
             List<Replica> probes = new ArrayList<>(0);
-            for (int i = 0; i < nodeNames.size(); i++) {
-                Replica replica = new Replica(request.shardId(), nodeNames.get((offset + i) % nodeNames.size()));
+            for (int i = 1; i <= nodeNames.size(); i++) {
+                Replica replica =
+                        new Replica(request.shardId(), nodeNames.get((preferredIndex + i) % nodeNames.size()));
                 if (awaited.contains(replica)) {
                     continue;
                 }
@@ -130,6 +139,7 @@ final class ShardRouter {
                     untried.addLast(replica);
                 }
             }
+            announcer.recordSearch(shard, request.readTimestamp());
             askNext();
             for (Replica replica : probes) {
                 avoidReplica(replica);
