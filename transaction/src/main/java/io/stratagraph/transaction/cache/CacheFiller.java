@@ -102,7 +102,7 @@ final class CacheFiller {
         }
         waitingFills = remaining;
         if (!startable.isEmpty()) {
-            view.getSnapshotTimestamp().whenComplete((timestamp, error) -> {
+            view.getUnpublishedSnapshotTimestamp().whenComplete((timestamp, error) -> {
                 if (error == null) {
                     startReads(startable, timestamp);
                 } else {

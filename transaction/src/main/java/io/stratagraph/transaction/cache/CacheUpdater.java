@@ -52,6 +52,7 @@ final class CacheUpdater {
     private final Queue<ChangedEntry> changedEntries = new ArrayDeque<>();
     private final Queue<ChangedEntry> excludedEntries = new ArrayDeque<>();
     private long lastCompactionTimestamp;
+    private long stableTimestamp = Long.MAX_VALUE;
 
     /** The updaters of one loop share {@code batch}. */
     CacheUpdater(PartitionCache cache, StreamMethods.ListLayout layout, CacheOptions options, EventBatch batch) {
@@ -201,11 +202,20 @@ final class CacheUpdater {
         }
     }
 
+    void setStableTimestamp(long timestamp) {
+        stableTimestamp = timestamp;
+    }
+
+    /** A base above the stable timestamp would make new reads miss. */
+    private long getEarlyMergeTimestamp() {
+        return Math.min(cache.getClosedTimestamp(), stableTimestamp);
+    }
+
     private void recordChange(OpenEntry entry, Change change) {
         CacheEntry state = entry.state.withPendingChange(change);
         int maxScopeCount = Math.max(1, getMaxChangeCount(state) / HOT_SCOPE_DIVISOR);
         if (state.changes().length > maxScopeCount) {
-            state = state.mergeChanges(cache.getClosedTimestamp(), options);
+            state = state.mergeChanges(getEarlyMergeTimestamp(), options);
         }
         int scope = change.scope();
         if (scope != Change.WHOLE_ENTRY && state.countChanges(scope) > maxScopeCount) {
@@ -231,7 +241,7 @@ final class CacheUpdater {
                     ? entry.state.withoutPendingChanges(transactionId)
                     : entry.state.withCommit(transactionId, commitTimestamp, options);
             boolean isCold = commitTimestamp - state.baseTimestamp() > COLD_RETENTION_COUNT * retention;
-            putAndScheduleMerge(entry, isCold ? state.mergeChanges(cache.getClosedTimestamp(), options) : state);
+            putAndScheduleMerge(entry, isCold ? state.mergeChanges(getEarlyMergeTimestamp(), options) : state);
         }
     }
 

@@ -87,10 +87,10 @@ public final class FrontCache implements AutoCloseable {
                 && streams.getTimestamp() == lastTickTimestamp
                 && !isFetchingTimestamp) {
             isFetchingTimestamp = true;
-            view.getSnapshotTimestamp().whenComplete((timestamp, error) -> {
+            view.getUnpublishedSnapshotTimestamp().whenComplete((timestamp, error) -> {
                 isFetchingTimestamp = false;
                 if (error == null) {
-                    streams.requestSync(view.getEpoch(timestamp), timestamp);
+                    streams.requestSync(view.getEpoch(timestamp), timestamp, view.getStableTimestamp());
                 }
             });
         }

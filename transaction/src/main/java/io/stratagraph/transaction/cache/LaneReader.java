@@ -64,7 +64,7 @@ final class LaneReader implements CachedReads {
         }
         long timestamp = read.getTimestamp();
         long epoch = view.getEpoch(timestamp);
-        requestSync(epoch, timestamp);
+        requestSync(Math.max(timestamp, view.getLatestTimestamp()));
         CachedRead cachedRead = new CachedRead(
                 this, read, new BatchLookup.Query(lookup, read.getIds(), read.getSlots(), epoch, timestamp));
         if (++readCount % MAX_INLINE_READ_COUNT == 0 || nestedReadCount >= MAX_NESTED_READ_COUNT) {
@@ -120,11 +120,14 @@ final class LaneReader implements CachedReads {
                 : null;
     }
 
-    private void requestSync(long epoch, long timestamp) {
+    /** Partitions close the fresh {@code timestamp} while reads take the stable one, so later reads need not wait for a sync. */
+    private void requestSync(long timestamp) {
+        long epoch = view.getEpoch(timestamp);
         if (timestamp > requestedTimestamp || epoch != requestedEpoch) {
             requestedEpoch = epoch;
             requestedTimestamp = timestamp;
-            cache.loop.execute(() -> cache.streams.requestSync(epoch, timestamp));
+            long stableTimestamp = view.getStableTimestamp();
+            cache.loop.execute(() -> cache.streams.requestSync(epoch, timestamp, stableTimestamp));
         }
     }
 

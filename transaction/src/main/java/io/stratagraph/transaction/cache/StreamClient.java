@@ -58,6 +58,8 @@ final class StreamClient {
 
     /** The highest requested timestamp of {@code epoch}, or 0 before the first. */
     private long timestamp;
+    /** The highest stable timestamp that a lane has reported. New reads are above it. */
+    private long stableTimestamp;
 
     /** {@code progressListener} runs when {@link PartitionCache#isClosing} may have become false. */
     StreamClient(
@@ -99,7 +101,8 @@ final class StreamClient {
     }
 
     /** Asks every subscribed partition to close {@code newTimestamp}. No entry outlives its recovery epoch. */
-    void requestSync(long newEpoch, long newTimestamp) {
+    void requestSync(long newEpoch, long newTimestamp, long newStableTimestamp) {
+        stableTimestamp = Math.max(stableTimestamp, newStableTimestamp);
         if (newEpoch > epoch) {
             epoch = newEpoch;
             timestamp = 0;
@@ -257,6 +260,9 @@ final class StreamClient {
                 router.reportSuccess(subscription.partition, nodeName);
                 metrics.streamBytes.increment(events.events().length);
                 CacheUpdater updater = subscription.findUpdater();
+                if (updater != null) {
+                    updater.setStableTimestamp(stableTimestamp);
+                }
                 if (updater != null && !isPublished(subscription.partition, updater.cache)) {
                     metrics.restarts.increment();
                     publishCache(subscription.partition, updater.cache);

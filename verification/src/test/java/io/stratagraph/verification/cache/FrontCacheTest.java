@@ -211,6 +211,16 @@ class FrontCacheTest {
     }
 
     @Test
+    void frequentHitsWaitForNoSync() {
+        startCluster();
+        warmUp(readValue(vertex));
+        warmUp(readValue(vertex));
+        simulation.getNetwork().addInterceptor(message -> message.getMethod().id() == StreamMethods.SYNC.id());
+
+        assertThat(readFromCache(readValue(vertex))).isEqualTo(0L);
+    }
+
+    @Test
     void removesADroppedVertexWithoutAFurtherRequest() {
         startCluster();
         setValue(vertex, "x".repeat(500));
