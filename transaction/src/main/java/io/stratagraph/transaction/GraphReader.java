@@ -20,6 +20,7 @@ import io.stratagraph.transaction.read.Scan;
 import io.stratagraph.transaction.read.Snapshot;
 import io.stratagraph.transaction.search.SearchOrder;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -215,10 +216,12 @@ public final class GraphReader {
     /** Returns the whole edge, or null, for each of the ids that clients see. */
     public CompletableFuture<List<@Nullable EdgeRecord>> readEdgesById(List<?> clientIds) {
         return findEdgeKeys(clientIds)
-                .thenCompose(keys -> Futures.collectAll(keys.stream()
-                        .map(key ->
-                                key == null ? CompletableFuture.completedFuture(List.<EdgeRecord>of()) : readEdge(key))
-                        .toList()))
+                .thenCompose(keys -> snapshot.getCounters()
+                        .countAsOneRoundTrip(() -> Futures.collectAll(keys.stream()
+                                .map(key -> key == null
+                                        ? CompletableFuture.completedFuture(List.<EdgeRecord>of())
+                                        : readEdge(key))
+                                .toList())))
                 .thenApply(results -> {
                     List<@Nullable EdgeRecord> edges = new ArrayList<>(results.size());
                     results.forEach(result -> edges.add(result.isEmpty() ? null : result.getFirst()));
@@ -282,6 +285,11 @@ public final class GraphReader {
     /** Returns a superset of the ids of the matches of {@code search}, which must {@linkplain VertexSearch#usesClaims use claims}. */
     public CompletableFuture<Set<ElementId>> findOwnerIds(VertexSearch search) {
         return finder.findOwnerIds(search);
+    }
+
+    /** Makes the searches of a write for one of {@code values} of {@code key} need no read of their own. Each must have an equality key. */
+    public CompletableFuture<?> prefetchOwners(List<String> labels, String key, Collection<?> values) {
+        return finder.prefetchOwners(labels, key, values);
     }
 
     /** Returns whether there are {@code labels}, and storage keeps the edges of each sorted by {@code key}. */

@@ -170,7 +170,9 @@ public final class GraphTransaction {
 
     /** Returns about how much heap the buffered writes, the read conditions and the cached records take. */
     public long estimateRetainedBytes() {
-        return state == null ? 0 : state.estimateRetainedBytes();
+        return state == null
+                ? 0
+                : state.estimateRetainedBytes() + finder.getValueOwners().getByteCount();
     }
 
     /** Returns the stored graph, whose reads are not validated. */
@@ -204,6 +206,8 @@ public final class GraphTransaction {
     private void startRequest() {
         if (mode == Mode.INTERACTIVE) {
             getWriteState().reads().startInteractiveRequest();
+            // Each request compares its searches with the latest snapshot.
+            finder.getValueOwners().clear();
         }
     }
 

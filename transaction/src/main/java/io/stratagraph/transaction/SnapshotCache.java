@@ -38,11 +38,15 @@ final class SnapshotCache {
     /** A vertex that is absent if {@code record} is null, and otherwise has all its properties or none. */
     private record Entry(@Nullable VertexRecord record, boolean isWhole) {}
 
+    /** The edges of {@code vertex} with the neighbor that {@code query} names. */
+    private record Pair(ElementId vertex, AdjacencyQuery query) {}
+
     private final Snapshot snapshot;
     private final Map<ElementId, Entry> vertices = new HashMap<>();
     private final Map<ClaimKey, byte[]> claims = new HashMap<>();
 
     private final Map<AdjacencyQuery, List<Page<EdgeRecord>>> contendedLists = new HashMap<>();
+    private final Map<Pair, Page<EdgeRecord>> pairs = new HashMap<>();
     private final List<ElementId> largeVertexIds = new ArrayList<>();
     private final VertexQuery propertyQuery;
     private long largeRecordBytes;
@@ -105,8 +109,11 @@ final class SnapshotCache {
         });
     }
 
-    /** Reads whole edges. The short lists at the vertex of {@link #prefetchForBatch} are read once per query. */
+    /** Reads whole edges. The short lists at the vertex of {@link #prefetchForBatch} are read once per query, and so are those of a pair. */
     CompletableFuture<List<Page<EdgeRecord>>> readEdges(List<ElementId> ids, AdjacencyQuery query) {
+        if (query.neighbor() != null) {
+            return readPairs(ids, query);
+        }
         if (ids.size() != 1 || !ids.getFirst().equals(contendedVertex) || query.limit() > MAX_SHARED_COUNT) {
             return snapshot.readEdges(ids, query);
         }
@@ -118,6 +125,26 @@ final class SnapshotCache {
                         contendedLists.put(query, pages);
                     }
                     return pages;
+                });
+    }
+
+    private CompletableFuture<List<Page<EdgeRecord>>> readPairs(List<ElementId> ids, AdjacencyQuery query) {
+        List<Page<EdgeRecord>> pages = new ArrayList<>(ids.size());
+        List<Integer> missingIndexes = new ArrayList<>();
+        for (ElementId id : ids) {
+            Page<EdgeRecord> page = pairs.get(new Pair(id, query));
+            if (page == null) {
+                missingIndexes.add(pages.size());
+            }
+            pages.add(page == null ? Page.ofLast(List.of()) : page);
+        }
+        return fillMissing(
+                ids, pages, missingIndexes, missingIds -> snapshot.readEdges(missingIds, query), (id, page) -> {
+                    if (pairs.size() < MAX_ENTRY_COUNT
+                            && !page.hasNext()
+                            && RecordSizes.estimateRecordBytes(page.items()) <= MIN_LARGE_RECORD_BYTES) {
+                        pairs.put(new Pair(id, query), page);
+                    }
                 });
     }
 
@@ -145,7 +172,7 @@ final class SnapshotCache {
     }
 
     int getEntryCount() {
-        return vertices.size() + claims.size();
+        return vertices.size() + claims.size() + pairs.size();
     }
 
     /** Remembers whole {@code records} that a search returned. */

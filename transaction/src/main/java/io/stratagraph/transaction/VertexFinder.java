@@ -13,6 +13,7 @@ import io.stratagraph.model.query.SearchCondition;
 import io.stratagraph.model.query.TermFilter;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.transaction.read.Page;
 import io.stratagraph.transaction.read.Scan;
@@ -24,6 +25,7 @@ import io.stratagraph.transaction.search.SearchPlan;
 import io.stratagraph.transaction.search.SearchPlanner;
 import io.stratagraph.transaction.search.TermSearchPlanner;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -55,6 +57,7 @@ final class VertexFinder {
     private final @Nullable WriteState state;
     private final boolean isInteractive;
     private final boolean registersSearches;
+    private final ValueOwners valueOwners = new ValueOwners();
 
     VertexFinder(IndexClient indexClient, Snapshot snapshot, @Nullable WriteState state, boolean isInteractive) {
         this(indexClient, snapshot, state, isInteractive, true);
@@ -248,6 +251,40 @@ final class VertexFinder {
                 reads.getSearches().trackPages(page, new SearchCondition(true, labels, filters, null), isolation));
     }
 
+    /** Reads at once what the searches of a write for each of {@code values} of {@code key} will find, if a claim or an index serves them. Each value must have an equality key. */
+    CompletableFuture<?> prefetchOwners(List<String> labels, String key, Collection<?> values) {
+        List<Object> members = List.copyOf(values);
+        VertexSearch search = planSearch(
+                new VertexQuery(labels, List.of(PropertyFilter.of(key, Operator.WITHIN, members)), true, null),
+                List.of());
+        if (state == null || members.size() < 2 || search.isScan() || !search.parts.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        // Which floats a number equals depends on its type, which an equality key does not keep.
+        if (snapshot.getSchema().indexes().stream()
+                .anyMatch(index -> index.property().equals(key) && index.type() == IndexType.DOUBLE)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        SnapshotCache cache = state.cache();
+        CompletableFuture<?> claimOwners = search.claims == null
+                ? CompletableFuture.completedFuture(null)
+                : cache.readClaims(search.claims)
+                        .thenCompose(owners -> cache.readVertices(List.copyOf(decodeOwners(owners)), true));
+        return search.claims != null && !isInteractive
+                ? claimOwners
+                : findStoredWhole(state, search, 2 * members.size())
+                        .thenCompose(page -> page.collectItems(ValueOwners.MAX_HIT_COUNT))
+                        .thenAcceptBoth(claimOwners, (hits, _) -> {
+                            if (hits.size() < ValueOwners.MAX_HIT_COUNT) {
+                                valueOwners.addOwners(labels, key, members, hits);
+                            }
+                        });
+    }
+
+    ValueOwners getValueOwners() {
+        return valueOwners;
+    }
+
     /** Returns the vertices of the snapshot that have one of {@code values} in any spelling, from the postings. */
     CompletableFuture<List<VertexRecord>> findStoredOwners(IndexDefinition index, List<Object> values) {
         VertexQuery query = new VertexQuery(
@@ -279,6 +316,10 @@ final class VertexFinder {
     private CompletableFuture<Page<VertexRecord>> findStoredWhole(
             WriteState writeState, VertexSearch search, int expectedCount) {
         VertexQuery query = search.query;
+        List<VertexRecord> known = search.order == null ? valueOwners.findMatches(query) : null;
+        if (known != null) {
+            return CompletableFuture.completedFuture(Page.ofLast(known));
+        }
         VertexQuery wholeQuery = new VertexQuery(query.labels(), query.filters(), true, null);
         return isInteractive
                 ? SearchComparison.searchAndCompare(

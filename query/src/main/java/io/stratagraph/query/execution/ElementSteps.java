@@ -44,7 +44,9 @@ final class ElementSteps {
     static Operator filterElements(Scope scope, Has node, TraverserBatch window) {
         QueryContext context = scope.context;
         ElementFilter filter = node.filter();
-        if (filter.needsRecord() && hasRecords(window, filter.getTestedKeys().keys())) {
+        if (filter.needsRecord()
+                && window.findBareIds() == null
+                && hasRecords(window, filter.getTestedKeys().keys())) {
             return Operator.emitBatch(window.retainRows(
                     index -> filter.testVertex(Objects.requireNonNull(findRecord(window, index, List.of())))));
         }

@@ -187,7 +187,9 @@ final class GraphView {
     /** Returns the result of {@code read} for each of {@code ids}. It reads a repeated id of a large frontier once. */
     static <V extends @Nullable Object> CompletableFuture<List<V>> readDistinct(
             List<ElementId> ids, Function<List<ElementId>, CompletableFuture<List<V>>> read) {
-        if (ids.size() < MIN_DEDUPLICATED_COUNT) {
+        // Parallel edges lead to one vertex.
+        if (ids.size() < MIN_DEDUPLICATED_COUNT
+                && (ids.size() < 2 || !ids.getFirst().equals(ids.getLast()))) {
             return read.apply(ids);
         }
         IdList allIds = IdList.convertIds(ids);
@@ -224,17 +226,19 @@ final class GraphView {
     /** Sets the only value of {@code key}; null removes the property. */
     void setProperty(ElementValue element, String key, @Nullable Object value) {
         switch (element) {
-            case VertexValue vertex -> {
-                checkNotRemoved(vertex);
-                searchResults
-                        .keySet()
-                        .removeIf(search -> !search.disjunctions().isEmpty()
-                                || search.filter().getTestedKeys().includesKey(key));
-                transaction.setProperty(
-                        vertex.getId(), key, value == null ? List.of() : List.of(PropertyValue.of(value)));
-            }
+            case VertexValue vertex ->
+                setValues(vertex, key, value == null ? List.of() : List.of(PropertyValue.of(value)));
             case EdgeValue edge -> updateEdge(edge, properties -> properties.compute(key, (_, _) -> value));
         }
+    }
+
+    void setValues(VertexValue vertex, String key, List<PropertyValue> values) {
+        checkNotRemoved(vertex);
+        searchResults
+                .keySet()
+                .removeIf(search -> !search.disjunctions().isEmpty()
+                        || search.filter().getTestedKeys().includesKey(key));
+        transaction.setProperty(vertex.getId(), key, values);
     }
 
     /** Sets the only value of each key of {@code changes}. An edge is copied once for all of them. */

@@ -21,7 +21,7 @@ final class LookupOperands {
     private final List<@Nullable OperandColumn> columns = new ArrayList<>();
     private boolean hasFailed;
 
-    /** Each of {@code operands} is empty or yields one list. */
+    /** Each of {@code operands} is empty, or yields at most one collection. */
     LookupOperands(Scope scope, List<List<PlanNode>> operands, TraverserBatch window) {
         operands.forEach(operand -> columns.add(operand.isEmpty() ? null : new OperandColumn(scope, operand, window)));
     }
@@ -44,7 +44,9 @@ final class LookupOperands {
     @Nullable
     Collection<?> findValues(int operandIndex, int row) {
         OperandColumn column = columns.get(operandIndex);
-        return column == null || hasFailed ? null : Values.getItems(column.getValue(row));
+        return column == null || hasFailed
+                ? null
+                : column.hasValue(row) ? Values.getItems(column.getValue(row)) : List.of();
     }
 
     /** Returns the ids of all vertices that equal one of those values or whose id does, or null if they are unknown. */

@@ -2,10 +2,12 @@ package io.stratagraph.query.execution;
 
 import io.stratagraph.query.execution.batch.TraverserBatch;
 import io.stratagraph.query.plan.PlanNode;
+import io.stratagraph.query.plan.PlanNode.Aggregate;
 import io.stratagraph.query.plan.PlanNode.Apply;
 import io.stratagraph.query.plan.PlanNode.Branch;
 import io.stratagraph.query.plan.PlanNode.ChooseByEdgeOrder;
 import io.stratagraph.query.plan.PlanNode.Combine;
+import io.stratagraph.query.plan.PlanNode.ComputedMerge;
 import io.stratagraph.query.plan.PlanNode.Dedup;
 import io.stratagraph.query.plan.PlanNode.Detach;
 import io.stratagraph.query.plan.PlanNode.Discard;
@@ -24,6 +26,7 @@ import io.stratagraph.query.plan.PlanNode.Lookup;
 import io.stratagraph.query.plan.PlanNode.MapPath;
 import io.stratagraph.query.plan.PlanNode.MergeRows;
 import io.stratagraph.query.plan.PlanNode.OrderedRead;
+import io.stratagraph.query.plan.PlanNode.Prefetch;
 import io.stratagraph.query.plan.PlanNode.Range;
 import io.stratagraph.query.plan.PlanNode.ReadProperties;
 import io.stratagraph.query.plan.PlanNode.Reduce;
@@ -34,6 +37,7 @@ import io.stratagraph.query.plan.PlanNode.ShortestPath;
 import io.stratagraph.query.plan.PlanNode.Sort;
 import io.stratagraph.query.plan.PlanNode.SortItems;
 import io.stratagraph.query.plan.PlanNode.Tail;
+import io.stratagraph.query.plan.PlanNode.TermSearch;
 import io.stratagraph.query.plan.PlanNode.Test;
 import io.stratagraph.query.plan.PlanNode.TestPath;
 import io.stratagraph.query.plan.PlanNode.Unbatch;
@@ -129,6 +133,10 @@ final class Operators {
                         scope, input, window -> new UnfoldOperator(scope.context, _ -> lookup.ids(), window));
             case Lookup _, Scalar _, Label _, Detach _, Test _, TestPath _, Where _, Combine _, UpdateSack _ ->
                 ScalarOperator.createOperator(scope, node.children(), input, RowActions.createAction(scope, node));
+            case ComputedMerge merge ->
+                new WindowOperator(scope, input, window -> new ComputedMergeStep(scope, merge, window).startMerge());
+            case Prefetch prefetch -> new WindowOperator(scope, input, LookupPrefetcher.createStep(scope, prefetch));
+            case TermSearch search -> new WindowOperator(scope, input, new TermSearchStep(scope, search));
             case Write write -> new WindowOperator(scope, input, window -> new WriteOperator(scope, write, window));
             case Exists exists ->
                 new WindowOperator(
@@ -138,6 +146,7 @@ final class Operators {
                 branch.collectsInput()
                         ? new CollectingBranchOperator(scope, branch, input)
                         : new WindowOperator(scope, input, new BranchStep(scope, branch));
+            case Aggregate aggregate -> new AggregateOperator(scope, aggregate, input);
             case Sort sort -> new SortOperator(scope, sort, input);
             case GroupBy group -> new GroupOperator(scope, group, input);
             case Load load ->

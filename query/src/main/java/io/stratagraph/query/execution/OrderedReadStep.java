@@ -57,7 +57,7 @@ final class OrderedReadStep implements WindowOperator.Step {
             VertexSearch ordered = planSearch(createSearchStep(search), search);
             return ordered == null ? "unordered" : ordered.getDescription();
         }
-        return openSource(ElementId.of(0)) == null
+        return openSources(ElementId.of(0)).isEmpty()
                 ? "unordered"
                 : node.source() instanceof Search ? "consecutive ids" : "edge order";
     }
@@ -72,12 +72,11 @@ final class OrderedReadStep implements WindowOperator.Step {
         TraverserBatch inputs = window.splitIntoInvocations();
         List<Operator> sorts = new ArrayList<>();
         for (int row = 0; row < window.size() && window.size() <= MAX_EDGE_LIST_COUNT; row++) {
-            OrderedSource source = openSource(window.findVertexId(row));
-            if (source != null) {
+            for (OrderedSource source : openSources(window.findVertexId(row))) {
                 sorts.add(new IncrementalSort(scope, node, source, inputs.getRow(row)));
             }
         }
-        Operator results = sorts.size() == window.size()
+        Operator results = !sorts.isEmpty() && (node.source() instanceof Search || window.findVertexIds() != null)
                 ? new UnionOperator(sorts, false, true)
                 : ChildRun.startOrdered(scope, node.listNodes(), inputs, window.size());
         return demand -> {
@@ -86,11 +85,25 @@ final class OrderedReadStep implements WindowOperator.Step {
         };
     }
 
-    /** Returns null if nothing supplies the order, or another access path is likely to cost less. It reads nothing yet. */
-    private @Nullable OrderedSource openSource(@Nullable ElementId input) {
-        if (!(node.source() instanceof Search search)) {
-            return input == null ? null : openEdges((Expand) node.source(), input);
+    /** Returns none if nothing supplies the order, or another access path is likely to cost less. It reads nothing yet. */
+    private List<OrderedSource> openSources(@Nullable ElementId input) {
+        if (node.source() instanceof Search search) {
+            return Stream.ofNullable(openSearch(search)).toList();
         }
+        Expand expand = (Expand) node.source();
+        boolean isOrdered = reader.hasEdgeOrder(
+                        expand.getQuery().labels(),
+                        Objects.requireNonNull(node.order().key()))
+                && !reader.hasSnapshotIsolation()
+                && !PairSeekStep.canSeek(scope, expand);
+        return input == null || !isOrdered
+                ? List.of()
+                : expand.queries().stream()
+                        .map(query -> openEdges(query, input))
+                        .toList();
+    }
+
+    private @Nullable OrderedSource openSearch(Search search) {
         SearchStep step = createSearchStep(search);
         String key = node.order().key();
         if (key == null) {
@@ -147,14 +160,8 @@ final class OrderedReadStep implements WindowOperator.Step {
         return reader.planOrderedSearch(step.getQuery(), searchOrder, search.disjunctions());
     }
 
-    private @Nullable OrderedSource openEdges(Expand expand, ElementId vertex) {
-        AdjacencyQuery query = expand.getQuery();
+    private OrderedSource openEdges(AdjacencyQuery query, ElementId vertex) {
         String key = Objects.requireNonNull(node.order().key());
-        if (!reader.hasEdgeOrder(query.labels(), key)
-                || reader.hasSnapshotIsolation()
-                || PairSeekStep.canSeek(scope, expand)) {
-            return null;
-        }
         AdjacencyQuery ordered = new AdjacencyQuery(
                 query.direction(),
                 query.labels(),

@@ -124,7 +124,12 @@ final class PairSeekStep implements WindowOperator.Step {
             return new PageOperator(
                     scope,
                     window,
-                    hasManyEnds ? readShortLists(window, ends) : readLists(window, ends),
+                    hasManyEnds
+                            ? readShortLists(window, ends)
+                            : scope.context
+                                    .transaction
+                                    .getCounters()
+                                    .countAsOneRoundTrip(() -> readLists(window, ends)),
                     itemCount -> maxWindowSize = ExpandStep.chooseWindowSize(window.size(), itemCount));
         });
     }
@@ -246,7 +251,8 @@ final class PairSeekStep implements WindowOperator.Step {
                 query.limit(),
                 query.output(),
                 query.propertyKeys());
-        return laterFilters.equals(EdgeTest.NONE)
+        // A write transaction caches pairs itself.
+        return laterFilters.equals(EdgeTest.NONE) && (end == null || scope.context.transaction.isReadOnly())
                 ? adjacency.readFirstPages(ids, pairQuery)
                 : adjacency.readCandidates(ids, pairQuery, laterFilters);
     }

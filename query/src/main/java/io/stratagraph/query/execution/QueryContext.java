@@ -10,12 +10,15 @@ import io.stratagraph.query.plan.value.Values;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.transaction.EdgeTest;
 import io.stratagraph.transaction.GraphTransaction;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
 import org.jspecify.annotations.Nullable;
 
 /** The state that all operators of one run of a plan share. */
@@ -33,6 +36,7 @@ final class QueryContext {
     private final RequestContext request;
     private final BiConsumer<Object, Throwable> resumeAction;
     private @Nullable Map<PlanNode, ResultUse> resultUses;
+    private @Nullable Map<String, BulkSet<@Nullable Object>> aggregates;
     private long totalWorkUnits;
     private long sliceEndWorkUnits;
     private boolean isClosed;
@@ -125,6 +129,26 @@ final class QueryContext {
         }
         resultUses = Objects.requireNonNullElseGet(resultUses, () -> ResultUse.findUses(plan.statements()));
         return node.laterFilters().withUse(resultUses.getOrDefault(node, ResultUse.CLIENT));
+    }
+
+    /** Returns the side effect of {@code aggregate(key)}, or null if the query has no such step. */
+    @Nullable
+    BulkSet<@Nullable Object> findAggregate(String key) {
+        if (aggregates == null) {
+            aggregates = new HashMap<>();
+            addAggregates(plan.statements().getFirst(), aggregates);
+        }
+        return aggregates.get(key);
+    }
+
+    private static void addAggregates(List<PlanNode> nodes, Map<String, BulkSet<@Nullable Object>> found) {
+        for (PlanNode node : nodes) {
+            if (node instanceof PlanNode.Aggregate aggregate) {
+                found.put(aggregate.key(), new BulkSet<>());
+            } else if (node instanceof PlanNode.Repeat loop) {
+                addAggregates(loop.body(), found);
+            }
+        }
     }
 
     boolean isMutating() {

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.tinkerpop.gremlin.process.remote.traversal.DefaultRemoteTraverser;
 import org.apache.tinkerpop.gremlin.process.traversal.Path;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +81,7 @@ final class ResultConverter {
                     collectVertices(key);
                     collectVertices(member);
                 });
+            case BulkSet<?> members -> members.asBulk().keySet().forEach(this::collectVertices);
             case Collection<?> _, Path _ -> Values.getItems(value).forEach(this::collectVertices);
             case Map.Entry<?, ?> entry -> {
                 collectVertices(entry.getKey());
@@ -103,6 +105,11 @@ final class ResultConverter {
             case Map<?, ?> map -> {
                 Map<@Nullable Object, @Nullable Object> converted = LinkedHashMap.newLinkedHashMap(map.size());
                 map.forEach((key, member) -> converted.put(convertValue(key), convertValue(member)));
+                yield converted;
+            }
+            case BulkSet<?> members -> {
+                BulkSet<@Nullable Object> converted = new BulkSet<>();
+                members.asBulk().forEach((member, bulk) -> converted.add(convertValue(member), bulk));
                 yield converted;
             }
             case Collection<?> items -> {

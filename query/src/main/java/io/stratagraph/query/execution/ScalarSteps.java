@@ -38,7 +38,7 @@ final class ScalarSteps {
                 String key = read.keys().getFirst();
                 yield (value, _, _) -> readProperty(context.graph, read, key, value);
             }
-            case Select select -> (value, path, _) -> selectValue(select, value, path);
+            case Select select -> (value, path, _) -> selectValue(scope.context, select, value, path);
             case Endpoint endpoint ->
                 (value, _, _) -> Values.castValue(value, EdgeValue.class, "A step to an endpoint")
                         .getVertex(endpoint.end());
@@ -63,7 +63,7 @@ final class ScalarSteps {
             if (labelCount > 0) {
                 return labelCount;
             }
-            Object selected = selectValue(select, value, path);
+            Object selected = selectValue(scope.context, select, value, path);
             return Values.isAbsent(selected) ? selected : countItems.evaluate(selected, path, sack);
         };
     }
@@ -89,8 +89,9 @@ final class ScalarSteps {
         }
     }
 
-    /** As in TinkerPop, a key of the current map takes precedence over a step label. */
-    private static @Nullable Object selectValue(Select select, @Nullable Object value, @Nullable PathNode path) {
+    /** As in TinkerPop, a key of the current map takes precedence over a step label and a side effect, which have different names. */
+    private static @Nullable Object selectValue(
+            QueryContext context, Select select, @Nullable Object value, @Nullable PathNode path) {
         if (value instanceof ProjectedMap projection) {
             Object member = projection.getOrDefault(select.key(), Values.ABSENT);
             if (!Values.isAbsent(member)) {
@@ -102,6 +103,9 @@ final class ScalarSteps {
             return map.get(select.key());
         }
         Object selected = path == null ? Values.ABSENT : path.selectValue(select.key(), select.pop());
+        if (Values.isAbsent(selected)) {
+            selected = Objects.requireNonNullElse(context.findAggregate(select.key()), selected);
+        }
         if (select.isRequired() && Values.isAbsent(selected)) {
             throw new EvaluationException(
                     "Neither the map, sideEffects, nor path has a %s-key".formatted(select.key()));

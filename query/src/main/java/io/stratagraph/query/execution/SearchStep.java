@@ -111,7 +111,7 @@ final class SearchStep implements WindowOperator.Step {
     }
 
     /** Applies the residual, and ends the search after the page that holds match number {@code limit}. */
-    private Page<Object> convertPage(Page<VertexRecord> page, long limit) {
+    Page<Object> convertPage(Page<VertexRecord> page, long limit) {
         scope.context.graph.getRecordCache().startRead();
         List<Object> vertices = convertRecords(page.items());
         long remainingLimit = limit - vertices.size();

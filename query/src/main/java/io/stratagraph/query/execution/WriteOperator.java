@@ -2,33 +2,32 @@ package io.stratagraph.query.execution;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Direction;
-import io.stratagraph.model.graph.EdgeKey;
-import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.PropertyValue;
-import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.value.CanonicalValues;
 import io.stratagraph.query.execution.batch.TraverserBatch;
+import io.stratagraph.query.language.VertexPropertyIds;
 import io.stratagraph.query.plan.ElementFilter;
 import io.stratagraph.query.plan.ElementTemplate;
-import io.stratagraph.query.plan.KeyDemand;
 import io.stratagraph.query.plan.PlanNode.AddEdge;
+import io.stratagraph.query.plan.PlanNode.AddToSet;
 import io.stratagraph.query.plan.PlanNode.AddVertex;
+import io.stratagraph.query.plan.PlanNode.ComputedMerge;
 import io.stratagraph.query.plan.PlanNode.Drop;
 import io.stratagraph.query.plan.PlanNode.DropProperties;
-import io.stratagraph.query.plan.PlanNode.Has;
 import io.stratagraph.query.plan.PlanNode.MergeEdge;
 import io.stratagraph.query.plan.PlanNode.MergeVertex;
 import io.stratagraph.query.plan.PlanNode.SetProperties;
 import io.stratagraph.query.plan.PlanNode.SetProperty;
 import io.stratagraph.query.plan.PlanNode.Write;
+import io.stratagraph.query.plan.Plans;
 import io.stratagraph.query.plan.value.EdgeValue;
 import io.stratagraph.query.plan.value.ElementValue;
 import io.stratagraph.query.plan.value.EvaluationException;
 import io.stratagraph.query.plan.value.MergeEndpoints;
 import io.stratagraph.query.plan.value.Values;
 import io.stratagraph.query.plan.value.VertexValue;
-import io.stratagraph.transaction.ElementIds;
 import io.stratagraph.transaction.GraphReader;
 import io.stratagraph.transaction.read.Page;
 import java.util.ArrayList;
@@ -40,9 +39,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Supplier;
-import org.apache.tinkerpop.gremlin.structure.Edge;
-import org.apache.tinkerpop.gremlin.structure.Vertex;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one mutating step for one traverser. The plan supplies traversers one at a time. */
@@ -50,16 +46,14 @@ final class WriteOperator implements Operator {
     private final Scope scope;
     private final GraphView graph;
     private final GraphReader reader;
+    private final ElementWriter writer;
     private final Write node;
     private final TraverserBatch input;
     private final Operands operands;
     private @Nullable Operator output;
 
     WriteOperator(Scope scope, Write node, TraverserBatch input) {
-        if (input.size() != 1 || input.getBulk(0) != 1) {
-            throw new IllegalStateException(
-                    "A write got rowCount=%d with a first bulk=%d".formatted(input.size(), input.getBulk(0)));
-        }
+        this.writer = new ElementWriter(scope, input);
         this.scope = scope;
         this.graph = scope.context.graph;
         this.reader = scope.context.transaction.getReader();
@@ -82,11 +76,12 @@ final class WriteOperator implements Operator {
     private Operator startWrite(@Nullable Object[] values) {
         return switch (node) {
             case AddVertex add ->
-                moveTo(addVertex(add.template(), collectProperties(add.template(), add.computedKeys(), values)));
+                writer.moveTo(writer.addVertex(
+                        add.template(), collectProperties(add.template(), add.computedKeys(), values)));
             case AddEdge add ->
                 withEndpoints(
                         values,
-                        (source, target) -> moveTo(addEdge(
+                        (source, target) -> writer.moveTo(writer.addEdge(
                                 add.template(),
                                 collectProperties(add.template(), add.computedKeys(), values),
                                 source,
@@ -105,6 +100,9 @@ final class WriteOperator implements Operator {
                 scope.context.recordWork(write.properties().size());
                 yield Operator.emitBatch(input);
             }
+            case AddToSet write ->
+                addToSet(Values.castValue(input.getValue(0), VertexValue.class, "property()"), write);
+            case ComputedMerge _ -> throw new AssertionError("A computed merge evaluates its own operands");
             case Drop _ -> dropElement(Values.castValue(input.getValue(0), ElementValue.class, "drop()"));
             case DropProperties drop ->
                 dropProperties(Values.castValue(input.getValue(0), ElementValue.class, "properties()"), drop.keys());
@@ -114,12 +112,6 @@ final class WriteOperator implements Operator {
                         values,
                         endpoints -> withEndpoints(endpoints, (source, target) -> mergeEdge(merge, source, target)));
         };
-    }
-
-    private Operator moveTo(ElementValue element) {
-        TraverserBatch rows = new TraverserBatch(1);
-        rows.addMove(input, 0, element);
-        return Operator.emitBatch(rows);
     }
 
     private static Map<String, Object> collectProperties(
@@ -194,26 +186,6 @@ final class WriteOperator implements Operator {
                         "Each endpoint of addE() must resolve to a Vertex or the ID of a Vertex present in the graph, and one does not map to a value of that kind");
     }
 
-    private VertexValue addVertex(ElementTemplate template, Map<String, Object> values) {
-        ElementId id = template.id() == null ? ElementIds.generateVertexId(scope.context.random) : template.id();
-        Map<String, List<PropertyValue>> properties = new LinkedHashMap<>();
-        values.forEach((key, value) -> properties.put(key, List.of(PropertyValue.of(value))));
-        String label = Objects.requireNonNullElse(template.label(), Vertex.DEFAULT_LABEL);
-        graph.addVertex(new VertexRecord(id, label, properties), template.id() == null);
-        return new VertexValue(id);
-    }
-
-    private EdgeValue addEdge(
-            ElementTemplate template, Map<String, Object> properties, ElementId source, ElementId target) {
-        String label = Objects.requireNonNullElse(template.label(), Edge.DEFAULT_LABEL);
-        EdgeKey key = template.id() == null
-                ? ElementIds.generateEdgeKey(scope.context.random, source, label, target)
-                : new EdgeKey(source, label, target, template.id(), true);
-        EdgeRecord edge = new EdgeRecord(key, properties);
-        graph.addEdge(edge);
-        return new EdgeValue(edge, Direction.IN);
-    }
-
     private Operator dropElement(ElementValue element) {
         if (element instanceof EdgeValue edge) {
             graph.removeEdge(edge);
@@ -244,53 +216,45 @@ final class WriteOperator implements Operator {
 
     private Operator mergeVertex(MergeVertex merge) {
         ElementFilter filter = merge.search().createFilter();
-        return mergeMatches(
+        return writer.mergeMatches(
                 MergeSearch.findVertices(reader, merge.search().id(), filter),
                 filter,
-                merge.onMatch(),
-                () -> addVertex(merge.onCreate(), merge.onCreate().properties()));
+                match -> updateMatch(match, merge.onMatch()),
+                () -> writer.moveTo(
+                        writer.addVertex(merge.onCreate(), merge.onCreate().properties())));
     }
 
     private Operator mergeEdge(MergeEdge merge, ElementId source, ElementId target) {
         ElementFilter filter = merge.search().createFilter();
-        return mergeMatches(
+        return writer.mergeMatches(
                 findEdges(filter, source, target),
                 filter,
-                merge.onMatch(),
-                () -> addEdge(merge.onCreate(), merge.onCreate().properties(), source, target));
+                match -> updateMatch(match, merge.onMatch()),
+                () -> writer.moveTo(
+                        writer.addEdge(merge.onCreate(), merge.onCreate().properties(), source, target)));
     }
 
-    /**
-     * Emits the {@code matches}, each after it has been updated, or else the result of {@code creation}. The steps that process one
-     * match may change or drop the others, so each after the first must exist and pass {@code filter} at its turn.
-     */
-    private Operator mergeMatches(
-            CompletableFuture<Page<Object>> matches,
-            ElementFilter filter,
-            Map<String, Object> changes,
-            Supplier<ElementValue> creation) {
-        Has retest = new Has(filter, KeyDemand.NONE, true);
-        Operator candidates = new UnbatchOperator(
-                scope, List.of(List.of(retest)), new PageOperator(scope, input, matches.thenApply(List::of), _ -> {}));
-        return new Operator() {
-            private Operator elements = candidates;
-            private boolean hasMatched;
+    private Operator updateMatch(TraverserBatch match, Map<String, Object> changes) {
+        graph.setProperties((ElementValue) Objects.requireNonNull(match.getValue(0)), changes);
+        return Operator.emitBatch(match);
+    }
 
-            @Override
-            public @Nullable TraverserBatch poll(Demand demand) {
-                TraverserBatch match = elements.poll(demand);
-                if (match != null && !match.isEmpty()) {
-                    elements = hasMatched ? elements : Operators.createOperator(scope, retest, candidates);
-                    hasMatched = true;
-                    graph.setProperties((ElementValue) Objects.requireNonNull(match.getValue(0)), changes);
-                } else if (match != null && !hasMatched) {
-                    Operator created = moveTo(creation.get());
-                    output = created;
-                    return created.poll(demand);
-                }
-                return match;
+    private Operator addToSet(VertexValue vertex, AddToSet write) {
+        graph.checkNotRemoved(vertex);
+        return scope.context.emitAfter(graph.loadVertices(List.of(vertex), List.of(write.key()), true), records -> {
+            List<PropertyValue> values = records.getFirst().getValues(write.key());
+            scope.context.recordWork(values.size());
+            if (values.stream().noneMatch(value -> CanonicalValues.areEquivalent(value.value(), write.value()))) {
+                // A derived id depends on the index, so it could repeat the id of a value that has moved.
+                Object id =
+                        values.isEmpty() ? null : VertexPropertyIds.generateId(scope.context.random, vertex.getId());
+                graph.setValues(
+                        vertex,
+                        write.key(),
+                        Plans.concatenate(values, List.of(new PropertyValue(write.value(), id, Map.of()))));
             }
-        };
+            return input;
+        });
     }
 
     /** Reads only the edges of one pair of vertices. */

@@ -40,6 +40,9 @@ final class StatementRunner implements StatementEvaluator {
     /** TinkerPop prepares a step with this many branches in about 100 ms. */
     private static final long LONG_PREPARATION_BRANCH_COUNT = 200;
 
+    /** It prepares a chain of this many steps in about that time too, and a longer one in quadratic time. */
+    private static final int LONG_PREPARATION_STEP_COUNT = 2_000;
+
     private final TransactionGraph graph;
     private final String fallbackCause;
     private final ResultConsumer consumer;
@@ -111,7 +114,8 @@ final class StatementRunner implements StatementEvaluator {
         currentTraversal = traversal;
         long previousCubedCount = cubedBranchCount;
         TraversalHelper.applyTraversalRecursively(this::chargeSteps, traversal);
-        if (cubedBranchCount - previousCubedCount > Math.powExact(LONG_PREPARATION_BRANCH_COUNT, 3)) {
+        if (cubedBranchCount - previousCubedCount > Math.powExact(LONG_PREPARATION_BRANCH_COUNT, 3)
+                || traversal.getSteps().size() > LONG_PREPARATION_STEP_COUNT) {
             graph.getBudget().startLongPreparation();
         }
         return traversal;

@@ -15,20 +15,28 @@ import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.transaction.GraphTransaction;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one query in one transaction, on a virtual thread. Its methods are called, and its future completes, on the
+ * Runs one query in one transaction, on a thread of its own. Its methods are called, and its future completes, on the
  * transaction's loop. Once the future is complete, the thread no longer affects the transaction.
  */
 public final class TraversalTask {
     /** An estimate of the batch of results that a streaming query holds. */
     private static final long STREAMING_BYTES = 512 << 10;
+
+    private static final int MAX_VIRTUAL_THREAD_STEP_COUNT = 200;
+    private static final long BASE_STACK_BYTES = 2 << 20;
+
+    /** Address space, of which a step touches about 1 KiB. */
+    private static final long STACK_BYTES_PER_STEP = 8 << 10;
 
     private final EventLoop loop;
     private final RequestContext request;
@@ -66,8 +74,8 @@ public final class TraversalTask {
             Throwable failure = runQuery(query, cause, new SinkAdapter(), seed);
             loop.execute(() -> completeTask(failure));
         });
-        Thread thread = Thread.startVirtualThread(
-                () -> Objects.requireNonNull(body.get()).run());
+        Thread thread = createThreadBuilder(query)
+                .start(() -> Objects.requireNonNull(body.get()).run());
         Runnable canceller = () -> {
             body.set(() -> {});
             bridge.close();
@@ -79,6 +87,31 @@ public final class TraversalTask {
             request.removeCancelListener(canceller);
             request.getMemory().release(reservedBytes);
         });
+    }
+
+    /** Each of TinkerPop's steps calls the one before it, and the stack of a virtual thread has a fixed limit. */
+    private static Thread.Builder createThreadBuilder(Query query) {
+        long stepCount = query.getStatements().stream()
+                .mapToLong(statement -> countSteps(statement.bytecode()))
+                .max()
+                .orElse(0);
+        return stepCount <= MAX_VIRTUAL_THREAD_STEP_COUNT
+                ? Thread.ofVirtual()
+                : Thread.ofPlatform()
+                        .name("long-traversal")
+                        .daemon()
+                        .stackSize(BASE_STACK_BYTES + stepCount * STACK_BYTES_PER_STEP);
+    }
+
+    private static long countSteps(@Nullable Object argument) {
+        return argument instanceof Bytecode traversal
+                ? traversal.getStepInstructions().stream()
+                        .mapToLong(step -> 1
+                                + Arrays.stream(step.getArguments())
+                                        .mapToLong(TraversalTask::countSteps)
+                                        .sum())
+                        .sum()
+                : 0;
     }
 
     private void demoteRequest() {

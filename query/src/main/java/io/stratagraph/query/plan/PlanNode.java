@@ -20,6 +20,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.apache.tinkerpop.gremlin.process.traversal.Compare;
 import org.apache.tinkerpop.gremlin.process.traversal.Order;
 import org.apache.tinkerpop.gremlin.process.traversal.Pop;
@@ -95,7 +96,7 @@ public sealed interface PlanNode {
      * A vertex passes only if one of its values of {@code key} has the relation {@code operator} to a result of {@code operand}.
      *
      * @param key null for the vertex itself or its id
-     * @param operand takes the input row of the read, and has one result: a list
+     * @param operand takes the input row of the read, and has at most one result: a collection
      */
     record Correlation(@Nullable String key, Operator operator, List<PlanNode> operand) {}
 
@@ -103,7 +104,7 @@ public sealed interface PlanNode {
      * Runs {@code source}, {@code steps} and {@code sort} for each row. If an index or an edge order supplies {@code order}, it reads
      * only as far as its results are used.
      *
-     * @param source a {@link Search}, or an {@link Expand} to the edges of one direction
+     * @param source a {@link Search}, or an {@link Expand} to edges
      * @param steps have no effect, and no state that a part of the input changes
      * @param limit how many results per row the later steps use at most
      * @param isSortRepeated whether a later step sorts or reduces the results, which then need no order
@@ -424,6 +425,9 @@ public sealed interface PlanNode {
         }
     }
 
+    /** {@code aggregate(key)} with one operand: adds its results to the side effect, and then passes the rows. A {@link Select} reads that. */
+    record Aggregate(String key, List<List<PlanNode>> children) implements Barrier {}
+
     /** Consumes all rows, for the effects of the earlier steps. */
     record Discard() implements Barrier {}
 
@@ -473,4 +477,34 @@ public sealed interface PlanNode {
             Map<String, Object> onMatch,
             List<List<PlanNode>> children)
             implements Write {}
+
+    /**
+     * {@code mergeV} or {@code mergeE} whose maps are the results of operands. An operand is null if the step lacks that option.
+     *
+     * @param onMatch takes the match
+     */
+    record ComputedMerge(
+            boolean isEdge,
+            List<PlanNode> search,
+            @Nullable List<PlanNode> onCreate,
+            @Nullable List<PlanNode> onMatch,
+            @Nullable List<PlanNode> outVertex,
+            @Nullable List<PlanNode> inVertex)
+            implements Write {
+        @Override
+        public List<List<PlanNode>> children() {
+            return Stream.of(search, onCreate, onMatch, outVertex, inVertex)
+                    .filter(Objects::nonNull)
+                    .toList();
+        }
+    }
+
+    /** {@code property(set, key, value)} with a literal value. */
+    record AddToSet(String key, Object value) implements Write {}
+
+    /** Passes each row, after it has read for all of them what {@code lookup}, a {@link ComputedMerge} or a correlated {@link Search}, will read for one. */
+    record Prefetch(PlanNode lookup) implements PlanNode {}
+
+    /** {@code call('search', parameters)}. */
+    record TermSearch(Map<?, ?> parameters) implements PlanNode {}
 }

@@ -7,6 +7,7 @@ import io.stratagraph.query.plan.PlanNode.Branch;
 import io.stratagraph.query.plan.PlanNode.ChooseByEdgeOrder;
 import io.stratagraph.query.plan.PlanNode.Combine;
 import io.stratagraph.query.plan.PlanNode.Compute;
+import io.stratagraph.query.plan.PlanNode.ComputedMerge;
 import io.stratagraph.query.plan.PlanNode.Dedup;
 import io.stratagraph.query.plan.PlanNode.Discard;
 import io.stratagraph.query.plan.PlanNode.EdgeLookup;
@@ -21,6 +22,7 @@ import io.stratagraph.query.plan.PlanNode.Interleave;
 import io.stratagraph.query.plan.PlanNode.Label;
 import io.stratagraph.query.plan.PlanNode.Load;
 import io.stratagraph.query.plan.PlanNode.Lookup;
+import io.stratagraph.query.plan.PlanNode.MapPath;
 import io.stratagraph.query.plan.PlanNode.MergeEdge;
 import io.stratagraph.query.plan.PlanNode.MergeRows;
 import io.stratagraph.query.plan.PlanNode.MergeVertex;
@@ -34,6 +36,7 @@ import io.stratagraph.query.plan.PlanNode.Repeat;
 import io.stratagraph.query.plan.PlanNode.Search;
 import io.stratagraph.query.plan.PlanNode.Select;
 import io.stratagraph.query.plan.PlanNode.Sort;
+import io.stratagraph.query.plan.PlanNode.TermSearch;
 import io.stratagraph.query.plan.PlanNode.TestPath;
 import io.stratagraph.query.plan.PlanNode.Unfold;
 import io.stratagraph.query.plan.PlanNode.Write;
@@ -125,6 +128,7 @@ public final class Plans {
             case Label _, Endpoint _, Identify _, ReadPath _, ReadSack _, Load _ -> true;
             case Compute compute -> compute.isTotal();
             case Combine combine -> combine.isTotal();
+            case MapPath map -> map.children().stream().flatMap(List::stream).allMatch(Plans::isOneToOne);
             case ReadProperties read -> read.view() != PropertyView.VALUE && read.view() != PropertyView.VALUES;
             default -> false;
         };
@@ -150,7 +154,9 @@ public final class Plans {
                     Repeat _,
                     Interleave _,
                     MergeVertex _,
-                    MergeEdge _ -> false;
+                    MergeEdge _,
+                    ComputedMerge _,
+                    TermSearch _ -> false;
             default -> hasSingleInput;
         };
     }

@@ -36,7 +36,10 @@ class QueryPlanTest {
                 "g.V().has('card', 'fingerprint', 'c-1').property('status', 'flagged').iterate()",
                 "g.with('idempotencyKey', 'k').V(1).addE('paid').to(V(2)).property('payment_id', 'k').iterate()",
                 "g.V().has('card', 'status', 'flagged').repeat(both('a', 'b').simplePath()).emit().times(4).hasLabel('account').dedup().values('email').order()",
-                "g.V(1).as('a').out().in().where(neq('a')).groupCount().by('name')"
+                "g.V(1).as('a').out().in().where(neq('a')).groupCount().by('name')",
+                "g.inject([[email: 'e']]).unfold().as('r').mergeV().option(Merge.onMatch, select('r')).property(set, 'tag', 'x')",
+                "g.call('search', [label: 'device', property: 'ip', cidr: '192.0.2.0/24']).in().limit(5)",
+                "g.V(1).aggregate('x').repeat(both().where(without('x')).aggregate('x')).times(3).cap('x')"
             })
     void compilesCommonShapes(String script) {
         assertThat(compileScript(script)).isInstanceOf(Compilation.Planned.class);
@@ -55,7 +58,14 @@ class QueryPlanTest {
             g.V(1).where(addV('x'))                                 | where
             g.V(1).property(list, 'tag', 'x')                       | property
             g.addV('x').property('tag', 'a').property('tag', 'b')   | addV
-            g.V(1).out().range(3, 1)                                | range
+            g.V(1).sideEffect(out().aggregate('x')).cap('x')        | aggregate
+            g.V(1).repeat(out().aggregate('x')).emit().limit(2).cap('x') | aggregate
+            g.V(1).repeat(out().aggregate('x')).emit().select('x')  | aggregate
+            g.V(1).aggregate('x').property('n', 1)                  | aggregate
+            g.V(1).aggregate('x').limit(0).cap('x')                 | limit
+            g.V(1).property(set, 'tag', values('name'))             | property
+            g.E().drop()                                            | E
+            g.V(1).out().range(3, 1)                                 | range
             g.V(1).has('~label', 'x')                               | has
             g.V(1).has('name', regex('a+'))                         | regex
             """)
@@ -90,6 +100,44 @@ class QueryPlanTest {
         QueryPlan plan = ((Compilation.Planned) compileScript("g.V(1)." + steps)).plan();
         assertThat(new PlanPrinter(_ -> "").describePlan(plan.statements().getFirst()))
                 .contains(expectedText);
+    }
+
+    /** Each query misses one precondition of a rule, whose mark in the plan is {@code absentText}. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        V().order().by('t')                                                        | OrderedRead
+        V().limit(5).order().by('t').limit(2)                                      | OrderedRead
+        V().dedup().by('n').order().by('t').limit(2)                               | OrderedRead
+        V().order().by(coalesce(values('t'), constant(0))).limit(2)                | OrderedRead
+        V().elementMap().order().by('t').limit(2)                                  | OrderedRead
+        V().as('t').project('t').by('t').order().by(select('t')).limit(2)          | OrderedRead
+        V().sideEffect(property('n', 1)).order().by('t').limit(2)                  | OrderedRead
+        V().aggregate('x').order().by('t').limit(2)                                | OrderedRead
+        V().values('t').sum()                                                      | OrderedRead
+        V().order().by('t').property('n', 1).out().limit(2)                        | OrderedRead
+        V(1).as('a').V().where(neq('a')).by('t')                                   | per row
+        V(1).as('a').V().not(where(eq('a')).by('t'))                               | per row
+        V(1).as('a').V().limit(3).where(eq('a')).by('t')                           | per row
+        V(1, 2).as('a').V().dedup().where(eq('a')).by('t')                         | per row
+        V(1).as('a').V().as('a').where(eq('a')).by('t').by('n')                    | per row
+        V(1).as('a').V().filter(where(eq('a')).by('t').count())                    | per row
+        V(1).as('a').V().property('n', 1).where(eq('a')).by('t')                   | per row
+        V(1).as('b').V(2).inE().where(inV().as('b'))                               | known pairs
+        V(1).as('b').V(2).inE().or(outV().where(eq('b')), has('n'))                | known pairs
+        V(1).as('b').V(2).in().limit(3).where(eq('b'))                             | known pairs
+        V(1).as('b').V(2).in().out().in().dedup().where(eq('b'))                   | known pairs
+        V(1).inE('t').limit(9).values('at').max()                                  | ChooseByEdgeOrder
+        V(1).inE('t').values('at').fold().coalesce(unfold().max(), unfold().sum()) | ChooseByEdgeOrder
+        V(1).repeat(both()).until(loops().is(3)).hasId(2).limit(1)                 | ShortestPath
+        V(1).repeat(both()).emit().times(3).hasId(2).limit(2)                      | ShortestPath
+        V(1).repeat(both()).emit(hasId(3)).times(3).hasId(2).limit(1)              | ShortestPath
+        V(1).repeat(both().dedup()).until(has('flagged', true))                    | ShortestPath
+        V(1).repeat(both()).until(hasId(2)).path().by('name').limit(1)             | ShortestPath
+        """)
+    void appliesNoRuleWithoutItsPreconditions(String steps, String absentText) {
+        QueryPlan plan = ((Compilation.Planned) compileScript("g." + steps)).plan();
+        assertThat(new PlanPrinter(_ -> "").describePlan(plan.statements().getFirst()))
+                .doesNotContain(absentText);
     }
 
     private static Compilation compileScript(String script) {

@@ -1,5 +1,7 @@
 package io.stratagraph.transaction.read;
 
+import java.util.function.Supplier;
+
 /** The read work of one transaction. */
 public final class ReadCounters {
     private long roundTripCount;
@@ -7,6 +9,14 @@ public final class ReadCounters {
 
     public void countRoundTrip() {
         roundTripCount++;
+    }
+
+    /** Runs {@code reads}, which starts several batches at once. They travel in the same frames, and so count as one. */
+    public <T> T countAsOneRoundTrip(Supplier<T> reads) {
+        long startCount = roundTripCount;
+        T result = reads.get();
+        roundTripCount = Math.min(roundTripCount, startCount + 1);
+        return result;
     }
 
     /** Returns the number of batches read. A batch goes to all of its partitions in parallel. */

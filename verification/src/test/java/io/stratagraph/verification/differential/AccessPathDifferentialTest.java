@@ -29,6 +29,7 @@ import java.util.stream.Stream;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
 import org.apache.tinkerpop.gremlin.structure.Edge;
 import org.apache.tinkerpop.gremlin.structure.T;
 import org.apache.tinkerpop.gremlin.structure.Vertex;
@@ -81,12 +82,18 @@ class AccessPathDifferentialTest {
                 compareQuery(AccessPathGenerator::generateRead, inTransaction);
             }
             assertThat(runner.front.tryCommit(transaction)).isTrue();
+            compareQuery(
+                    AccessPathGenerator::generateWrite,
+                    query -> runner.runQuery(query).results());
             for (int index = 0; index < READS_PER_ROUND; index++) {
                 compareQuery(
                         AccessPathGenerator::generateRead,
                         query -> runner.runQuery(query).results());
             }
         }
+        compareQuery(
+                (_, g) -> g.V().union(__.identity(), __.outE()),
+                query -> runner.runQuery(query).results());
         assertThat(differences).isEmpty();
     }
 

@@ -27,7 +27,8 @@ final class AccessPathGenerator {
     }
 
     GraphTraversal<?, ?> generateRead(GraphTraversalSource g) {
-        return switch (data.nextInt(16)) {
+        return switch (data.nextInt(18)) {
+            case 16, 17 -> new BatchGenerator(data).generateRead(g);
             case 0, 1, 2 -> sortVertices(g);
             case 3 -> reduceValues(g);
             case 4 -> pageAfterCursor(g);
@@ -42,7 +43,8 @@ final class AccessPathGenerator {
     /** Each write depends on a look-up that the writes for earlier rows change. */
     GraphTraversal<?, ?> generateWrite(GraphTraversalSource g) {
         String key = data.pickOne("age", "name");
-        return switch (data.nextInt(3)) {
+        return switch (data.nextInt(6)) {
+            case 3, 4, 5 -> new BatchGenerator(data).generateWrite(g);
             case 0 ->
                 g.inject(data.nextValue(key), data.nextValue(key), data.nextValue(key))
                         .as("row")
@@ -155,6 +157,9 @@ final class AccessPathGenerator {
                         .fold();
             case 4 ->
                 selectRange(addFilters(sortTotally(traversal, key), key).values("age"))
+                        .fold();
+            case 6 ->
+                selectRange(sortTotally(traversal, key).values(data.pickOne(key, "tag")))
                         .fold();
             case 5 ->
                 selectRange(traversal.elementMap(key).order().by(key, data.nextOrder()))

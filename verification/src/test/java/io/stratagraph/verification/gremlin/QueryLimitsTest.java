@@ -2,6 +2,7 @@ package io.stratagraph.verification.gremlin;
 
 import static io.stratagraph.verification.gremlin.DriverErrors.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.protocol.cluster.ClusterShape;
@@ -22,6 +23,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.tinkerpop.gremlin.driver.Client;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -205,5 +208,32 @@ class QueryLimitsTest {
             assertThat(count.find()).isTrue();
             return Double.parseDouble(count.group(1));
         }
+    }
+
+    /** The form that the AWS SDK for pandas sends, with an id and 19 other columns. Each row has 25 steps. */
+    @ParameterizedTest
+    @ValueSource(ints = {50, 799})
+    void acceptsALongChainOfUpserts(int rowCount) {
+        assertThat(client.submit(createUpsertChain(rowCount) + ".count()").one().getLong())
+                .isOne();
+        assertThat(client.submit("g.V().has('column19').count()").one().getLong())
+                .isEqualTo(rowCount);
+        client.submit("g.V().drop()").all().join();
+    }
+
+    @Test
+    void refusesAChainPastTheLimitOfSteps() {
+        assertThatThrownBy(() -> client.submit(createUpsertChain(801)).all().join())
+                .hasMessageContaining("limit of 20000 steps");
+    }
+
+    private static String createUpsertChain(int rowCount) {
+        String properties = IntStream.range(0, 19)
+                .mapToObj(column -> ".property('column%d', 'value')".formatted(column + 1))
+                .collect(Collectors.joining());
+        return IntStream.range(0, rowCount)
+                .mapToObj(id -> ".V('r%d').fold().coalesce(unfold(), addV('row').property(T.id, 'r%d'))%s"
+                        .formatted(id, id, properties))
+                .collect(Collectors.joining("", "g", ""));
     }
 }

@@ -9,6 +9,7 @@ import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.transaction.GraphTransaction;
+import io.stratagraph.transaction.WriteOptions;
 import io.stratagraph.verification.index.Front;
 import java.util.HashMap;
 import java.util.List;
@@ -29,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Compares the key reads in {@code profile()} of ordinary spellings with those of their reference form, in a simulated cluster.
  *
  * <p>Account n has the time 1000 n, one of five risks, and the country US unless n is divisible by 3. Ten accounts share a phone, every
- * account has paid the hub 0, and account n knows n + 1 and 7 n. {@code A} stands for {@code V().hasLabel('account')}.
+ * account has paid the hub 0, account 888 four times, and account n knows n + 1 and 7 n. {@code A} stands for {@code V().hasLabel('account')}.
  */
 @Tag("slow")
 class AccessPathCostTest {
@@ -58,6 +59,8 @@ class AccessPathCostTest {
         writeAll(AccessPathCostTest::addVertices);
         writeAll((transaction, id) -> {
             transaction.addEdge(ScriptRunner.createEdge(id, 0, 1000 * id));
+            LongStream.range(1, id == 888 ? 4 : 0)
+                    .forEach(delay -> transaction.addEdge(ScriptRunner.createEdge(id, 0, 1000 * id + delay)));
             for (long target : List.of(id + 1, 7 * id)) {
                 transaction.addEdge(new EdgeRecord(
                         new EdgeKey(
@@ -124,7 +127,9 @@ class AccessPathCostTest {
             A.values('time').is(lt(5000000)).max()                                               | 1
             V(1, 2, 3).project('latest').by(A.values('time').max())                              | 3
             A.order().by('time').tail(10)                                                        | 10
-            A.order().by('risk').by(id).id().tail(10)                                            | 10
+            A.order().by('time').values('email').tail(10) | 10
+            V(0).bothE('paid').where(otherV().has('time')).order().by('time', desc).limit(5).id() | 5
+            A.order().by('risk').by(id).id().tail(10)                                             | 10
             A.has(id, gt(8000)).order().by(id).limit(10)                                         | 10
             A.hasId(lt(8000)).order().by(id, desc).limit(10)                                     | 10
             A.or(has('risk', lt(0.5)), has('risk', 0.5).has(id, gt(9000))).order().by('risk', desc).by(id).limit(10)      | 10
@@ -214,6 +219,7 @@ class AccessPathCostTest {
                 "V(0).inE('paid').where(outV().id().is(777))",
                 "V(0).inE('paid').values('time').max()",
                 "V(0).inE('paid').values('time').fold().coalesce(unfold().min(), constant(0))",
+                "V(0).inE('paid').order().by('time').values('time').tail(1)",
                 "V(0).inE('paid').order().by('time').tail(1)"
             })
     void readsNoListOfAHub(String steps) {
@@ -229,6 +235,9 @@ class AccessPathCostTest {
                 "repeat(both('knows').simplePath()).until(hasId(7777).or().loops().is(gte(12))).hasId(7777).limit(1)",
                 "until(or(loops().is(12), hasId(7777))).repeat(both('knows').simplePath()).hasId(7777).path().limit(1)",
                 "repeat(both('knows').simplePath()).emit(hasId(7777)).times(12).hasId(7777).limit(1)",
+                "repeat(both('knows').simplePath()).until(hasId(7777)).path().by(id).limit(1)",
+                "repeat(both('knows').simplePath()).until(hasId(7777)).path().order().by(count(local)).limit(1)",
+                "repeat(both('knows').simplePath()).emit(hasId(7777)).times(12).limit(1)",
                 "emit().repeat(both('knows')).times(12).hasId(7777).limit(1)",
                 "repeat(both('knows').dedup()).emit().times(12).hasId(7777)",
                 "repeat(both('knows').simplePath().where(loops().is(lt(12)))).until(hasId(7777)).limit(1)",
@@ -256,10 +265,46 @@ class AccessPathCostTest {
                 .hasToString(expectedIds);
     }
 
+    /** Each row is its own upsert, of which half have a match. The transaction is not committed. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        [(T.id): %d]                                             | mergeV()
+        [(T.label): 'account', email: 'e%d', country: 'US']      | mergeV().option(Merge.onMatch, [plan: 'free'])
+        [(T.label): 'account', time: %d000]                      | mergeV()
+        [email: 'e%d']                                           | as('r').mergeV(merge([(T.label): 'account'])).option(Merge.onMatch, select('r'))
+        [(T.label): 'paid', (from): 5, (to): 0, (T.id): 'p%d']   | mergeE()
+        'e%d' | as('r').coalesce(A.where(eq('r')).by('email').by(), addV('account').property('email', select('r')))
+        %d000 | as('r').local(A.where(eq('r')).by('time').by().fold().coalesce(unfold(), addV('account').property('time', 1)))
+        """)
+    void readsForABatchOfUpsertsAtOnce(String row, String steps) {
+        String rows = IntStream.range(ACCOUNT_COUNT - 250, ACCOUNT_COUNT + 250)
+                .mapToObj(row::formatted)
+                .toList()
+                .toString();
+        String script =
+                "g.inject(%s).unfold().%s.count()".formatted(rows, steps.replace("A.", "V().hasLabel('account')."));
+
+        for (GraphTransaction transaction :
+                List.of(runner.front.beginTransaction(WriteOptions.DEFAULT), runner.front.beginTransaction())) {
+            ScriptRunner.Outcome outcome = runner.front.run(() -> runner.startScript(transaction, script));
+
+            assertThat(outcome.results()).containsExactly(500L);
+            assertThat(outcome.roundTripCount()).isLessThan(12);
+        }
+    }
+
+    @Test
+    void testsTheEndOfParallelEdgesOnce() {
+        assertCost(
+                "V(0).inE('paid').where(outV().has('account', 'email', 'e888'))",
+                4,
+                "V(0).inE('paid').where(outV().hasId(888))");
+    }
+
     @Test
     void countsEdgesWithoutReadingThem() {
-        assertThat(runSteps("E().count()").results()).containsExactly(3L * ACCOUNT_COUNT);
-        assertThat(runSteps("E().hasLabel('paid').count()").results()).containsExactly((long) ACCOUNT_COUNT);
+        assertThat(runSteps("E().count()").results()).containsExactly(3L * ACCOUNT_COUNT + 3);
+        assertThat(runSteps("E().hasLabel('paid').count()").results()).containsExactly(ACCOUNT_COUNT + 3L);
         assertCost("E().count()", 1, "V().outE().count()");
     }
 

@@ -44,8 +44,9 @@ final class BarrierBuilder {
             case "limit", "range", "skip" -> {
                 Range range = Arguments.toRange(step);
                 requireSupport(
-                        range.high() > 0 || !builder.compiler.isMutating,
-                        "an empty range still runs the writes for one traverser");
+                        range.high() > 0
+                                || (!builder.compiler.isMutating && builder.compiler.features.aggregateKeys.isEmpty()),
+                        "an empty range still runs the writes and side effects for one traverser");
                 builder.nodes.add(range);
             }
             case "dedup" -> addDedup(Arguments.toKeys(arguments));

@@ -25,6 +25,7 @@ import io.stratagraph.query.plan.PlanNode.ReadLoops;
 import io.stratagraph.query.plan.PlanNode.Search;
 import io.stratagraph.query.plan.PlanNode.Sort;
 import io.stratagraph.query.plan.PlanNode.Tail;
+import io.stratagraph.query.plan.PlanNode.TermSearch;
 import io.stratagraph.query.plan.PlanNode.Unfold;
 import io.stratagraph.query.plan.PlanNode.UpdateSack;
 import io.stratagraph.query.plan.PlanNode.Write;
@@ -35,8 +36,10 @@ import io.stratagraph.query.plan.value.EdgeValue;
 import io.stratagraph.query.plan.value.Values;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode.Instruction;
 import org.apache.tinkerpop.gremlin.structure.Edge;
@@ -111,6 +114,16 @@ final class PlanBuilder {
         return child.getStepInstructions();
     }
 
+    boolean isRoot() {
+        return isRoot;
+    }
+
+    /** Returns the builder of the statement if this traversal is a child of one of its loops. */
+    @Nullable
+    PlanBuilder findStatementOfLoop() {
+        return parent != null && parent.isRoot && parent.openLoop != null ? parent : null;
+    }
+
     boolean isAtStart() {
         return isRoot && nodes.isEmpty();
     }
@@ -143,7 +156,7 @@ final class PlanBuilder {
         switch (step.getOperator()) {
             case "V" -> addVertices(arguments);
             case "E" -> addEdges(arguments);
-            case "call" -> nodes.add(ShortestPathCall.translateStep(step, steps));
+            case "call" -> addCall(arguments);
             case "out", "in", "both", "outE", "inE", "bothE" ->
                 addExpansion(
                         step.getOperator(),
@@ -184,6 +197,8 @@ final class PlanBuilder {
                     "disjunct",
                     "merge",
                     "combine" -> new ProjectionBuilder(this).addStep(step);
+            case "aggregate" -> new SideEffectBuilder(this).addAggregate(step);
+            case "cap" -> new SideEffectBuilder(this).addCap(step);
             case "order" -> new BarrierBuilder(this).addStep(step);
             default -> {
                 if (QueryFeatures.isBarrier(step)) {
@@ -194,6 +209,27 @@ final class PlanBuilder {
                 }
             }
         }
+    }
+
+    /** Adds {@code call(service, parameters)} with its {@code with} modulators. */
+    private void addCall(Object[] arguments) {
+        Object service = arguments.length == 0 ? null : arguments[0];
+        requireSupport(
+                ShortestPathCall.NAME.equals(service) || "search".equals(service), "the executor lacks this service");
+        Map<Object, Object> parameters = new LinkedHashMap<>();
+        if (arguments.length > 1) {
+            Arguments.requireCount(arguments, 2);
+            parameters.putAll((Map<?, ?>) requireType(arguments[1], Map.class));
+        }
+        for (Instruction option = steps.nextIf("with"); option != null; option = steps.nextIf("with")) {
+            Arguments.requireCount(option.getArguments(), 2);
+            requireSupport(!(option.getArguments()[1] instanceof Bytecode), "a parameter is a traversal");
+            parameters.put(option.getArguments()[0], option.getArguments()[1]);
+        }
+        nodes.add(
+                ShortestPathCall.NAME.equals(service)
+                        ? new Apply(List.of(new ShortestPathCall(parameters).buildNodes()), false)
+                        : new TermSearch(parameters));
     }
 
     private void addVertices(Object[] arguments) {

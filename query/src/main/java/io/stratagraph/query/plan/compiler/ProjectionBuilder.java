@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BinaryOperator;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
@@ -161,18 +162,26 @@ final class ProjectionBuilder {
             builder.nodes.addAll(nodes);
         } else {
             // Each of the two nodes would add an entry to the path that a later step reads.
-            builder.nodes.add(Plans.createMap("path", nodes));
+            builder.nodes.add(
+                    new Combine("path", List.of(nodes), values -> values[0], Plans.isOneToOne(nodes.getLast())));
         }
     }
 
     private void addListOperation(ListOperation operation, Object argument) {
         List<PlanNode> operand = argument instanceof Bytecode
                 ? builder.buildOperand(argument)
-                : List.of(ValueSteps.createConstant(Arguments.toLiteral(requireType(argument, Collection.class))));
+                : List.of(ValueSteps.createConstant(Arguments.toLiteral(
+                        operation == ListOperation.MERGE && argument instanceof Map
+                                ? argument
+                                : requireType(argument, Collection.class))));
         Combiner combiner = values -> {
             if (Values.isAbsent(values[1])) {
                 throw new EvaluationException(
                         "The argument of %s() does not map to a value".formatted(operation.getStepName()));
+            }
+            if (argument instanceof Map && values[0] instanceof Iterable) {
+                // The Gherkin suite specifies the message.
+                throw new EvaluationException("merge step type mismatch: expected argument to be Iterable but got Map");
             }
             return operation.apply(values[0], values[1]);
         };

@@ -24,6 +24,7 @@ import io.stratagraph.query.plan.value.Reduction;
 import io.stratagraph.query.plan.value.Values;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -96,7 +97,7 @@ public final class QueryCompiler {
                         hasSack() || features.isRandom,
                         isMutating,
                         features.hasDrop,
-                        features.stepLabels)
+                        features.listSelectableNames())
                 .rewritePlan(plan, usage);
     }
 
@@ -110,6 +111,15 @@ public final class QueryCompiler {
                         "the executor lacks this source option");
                 initialSack = Arguments.toScalar(Arguments.getOnlyArgument(source));
             }
+        }
+        if (!features.aggregateKeys.isEmpty()) {
+            currentStep = "aggregate";
+            requireSupport(
+                    statements.size() == 1
+                            && !isMutating
+                            && !features.isRandom
+                            && Collections.disjoint(features.aggregateKeys, features.stepLabels),
+                    "the request writes, draws random traversers, has several statements, or has a step label with its name");
         }
         List<List<PlanNode>> plans = new ArrayList<>(statements.size());
         QueryPlan.Report report = QueryPlan.Report.RESULTS;
@@ -162,6 +172,7 @@ public final class QueryCompiler {
             case PlanNode.AddEdge add -> add.template().id() != null;
             case PlanNode.MergeVertex merge -> merge.onCreate().id() != null;
             case PlanNode.MergeEdge merge -> merge.onCreate().id() != null;
+            case PlanNode.ComputedMerge _ -> true;
             default -> false;
         };
     }

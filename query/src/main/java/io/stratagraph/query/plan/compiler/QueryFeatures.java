@@ -5,6 +5,8 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode.Instruction;
 import org.apache.tinkerpop.gremlin.process.traversal.Order;
@@ -28,9 +30,11 @@ final class QueryFeatures {
             "skip",
             "tail",
             "sample",
-            "barrier");
+            "barrier",
+            "aggregate");
 
     final Set<Object> stepLabels = new HashSet<>();
+    final Set<Object> aggregateKeys = new HashSet<>();
     boolean hasLabels;
     boolean readsPaths;
     boolean readsEarlierLabels;
@@ -46,6 +50,7 @@ final class QueryFeatures {
                     stepLabels.addAll(Arrays.asList(step.getArguments()));
                 }
                 case "path", "simplePath", "cyclicPath" -> readsPaths = true;
+                case "aggregate" -> aggregateKeys.addAll(Arrays.asList(step.getArguments()));
                 case "loops" -> readsLoops = true;
                 case "sample" -> isRandom = true;
                 case "drop" -> hasDrop = true;
@@ -59,6 +64,13 @@ final class QueryFeatures {
                 isRandom |= argument == Order.shuffle;
             }
         }
+    }
+
+    /** Returns the names that {@code select()} can find outside the current map. */
+    Set<Object> listSelectableNames() {
+        return aggregateKeys.isEmpty()
+                ? stepLabels
+                : Stream.concat(stepLabels.stream(), aggregateKeys.stream()).collect(Collectors.toSet());
     }
 
     PathMode getPathMode() {

@@ -4,6 +4,7 @@ import static io.stratagraph.query.plan.compiler.UnsupportedStepException.requir
 import static io.stratagraph.query.plan.compiler.UnsupportedStepException.requireType;
 
 import io.stratagraph.query.plan.PlanNode;
+import io.stratagraph.query.plan.PlanNode.Aggregate;
 import io.stratagraph.query.plan.PlanNode.Apply;
 import io.stratagraph.query.plan.PlanNode.Branch;
 import io.stratagraph.query.plan.PlanNode.GroupBy;
@@ -14,6 +15,7 @@ import io.stratagraph.query.plan.PlanNode.Tail;
 import io.stratagraph.query.plan.Plans;
 import io.stratagraph.query.plan.rewrite.PlanUsage;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode.Instruction;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +57,10 @@ final class RepeatBuilder {
         LoopTest before = buildTest(true);
         LoopTest after = buildTest(false);
         builder.openLoop = null;
+        requireSupport(
+                Stream.of(before.until(), before.emit(), after.until(), after.emit())
+                        .noneMatch(test -> test != null && Plans.containsNode(test, Aggregate.class::isInstance)),
+                "its condition has a side effect");
 
         boolean isStateful = Plans.hasStatefulNode(body);
         boolean hasBarrier = QueryFeatures.containsStep(QueryFeatures::isBarrier, arguments);

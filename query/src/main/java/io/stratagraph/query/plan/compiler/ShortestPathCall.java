@@ -1,8 +1,5 @@
 package io.stratagraph.query.plan.compiler;
 
-import static io.stratagraph.query.plan.compiler.UnsupportedStepException.requireSupport;
-import static io.stratagraph.query.plan.compiler.UnsupportedStepException.requireType;
-
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.Direction;
@@ -31,15 +28,12 @@ import io.stratagraph.query.plan.rewrite.PushdownRules;
 import io.stratagraph.query.plan.value.Reduction;
 import io.stratagraph.query.plan.value.Values;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
-import org.apache.tinkerpop.gremlin.process.traversal.Bytecode.Instruction;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.apache.tinkerpop.gremlin.structure.Vertex;
 
@@ -85,24 +79,7 @@ public final class ShortestPathCall {
         return new QueryPlan(List.of(nodes), false, PathMode.NONE, null, Set.of(), QueryPlan.Report.RESULTS);
     }
 
-    /** Translates {@code call}, and consumes its {@code with} modulators from {@code steps}. */
-    static PlanNode translateStep(Instruction call, StepCursor steps) {
-        Object[] arguments = call.getArguments();
-        requireSupport(arguments.length > 0 && NAME.equals(arguments[0]), "the executor lacks this service");
-        Map<Object, Object> parameters = new HashMap<>();
-        if (arguments.length > 1) {
-            Arguments.requireCount(arguments, 2);
-            parameters.putAll((Map<?, ?>) requireType(arguments[1], Map.class));
-        }
-        for (Instruction option = steps.nextIf("with"); option != null; option = steps.nextIf("with")) {
-            Arguments.requireCount(option.getArguments(), 2);
-            requireSupport(!(option.getArguments()[1] instanceof Bytecode), "a parameter is a traversal");
-            parameters.put(option.getArguments()[0], option.getArguments()[1]);
-        }
-        return new Apply(List.of(new ShortestPathCall(parameters).buildNodes()), false);
-    }
-
-    private List<PlanNode> buildNodes() {
+    List<PlanNode> buildNodes() {
         ElementId source = parseVertexId("from");
         ElementFilter target = parseTarget();
         List<Direction> directions = parseDirections();

@@ -22,6 +22,10 @@ final class StepCursor {
         return steps.get(position++);
     }
 
+    List<Instruction> listRemaining() {
+        return steps.subList(position, steps.size());
+    }
+
     /** Consumes and returns the next step if it is named {@code name}. */
     @Nullable
     Instruction nextIf(String name) {

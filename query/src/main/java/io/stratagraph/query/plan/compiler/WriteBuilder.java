@@ -7,9 +7,12 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.query.language.PropertyFilters;
 import io.stratagraph.query.plan.ElementTemplate;
+import io.stratagraph.query.plan.PathMode;
 import io.stratagraph.query.plan.PlanNode;
 import io.stratagraph.query.plan.PlanNode.AddEdge;
+import io.stratagraph.query.plan.PlanNode.AddToSet;
 import io.stratagraph.query.plan.PlanNode.AddVertex;
+import io.stratagraph.query.plan.PlanNode.ComputedMerge;
 import io.stratagraph.query.plan.PlanNode.Drop;
 import io.stratagraph.query.plan.PlanNode.DropProperties;
 import io.stratagraph.query.plan.PlanNode.Label;
@@ -18,6 +21,8 @@ import io.stratagraph.query.plan.PlanNode.MergeVertex;
 import io.stratagraph.query.plan.PlanNode.Select;
 import io.stratagraph.query.plan.PlanNode.SetProperties;
 import io.stratagraph.query.plan.PlanNode.SetProperty;
+import io.stratagraph.query.plan.value.EvaluationException;
+import io.stratagraph.query.plan.value.MergeMaps;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -35,7 +40,7 @@ import org.apache.tinkerpop.gremlin.structure.Vertex;
 import org.apache.tinkerpop.gremlin.structure.VertexProperty.Cardinality;
 import org.jspecify.annotations.Nullable;
 
-/** Translates one mutating step with its modulators. Accepts single cardinality, and literals that are scalars. */
+/** Translates one mutating step with its modulators. Accepts single and set cardinality, and literals that are scalars. */
 final class WriteBuilder {
     /** An {@link ElementTemplate} under construction. Each token and property has at most one value. */
     private static final class TemplateDraft {
@@ -107,9 +112,15 @@ final class WriteBuilder {
         }
         Map<String, List<PlanNode>> endpoints = new HashMap<>();
         List<PlanNode> labels = new ArrayList<>();
+        List<AddToSet> setWrites = new ArrayList<>();
         for (String name = steps.peekName(); ; name = steps.peekName()) {
             if (name.equals("property")) {
-                foldProperty(steps.next().getArguments());
+                Object[] arguments = steps.next().getArguments();
+                if (!isEdge && hasSetCardinality(arguments)) {
+                    setWrites.add(translateSetWrite(arguments));
+                } else {
+                    foldProperty(arguments);
+                }
             } else if (name.equals("as")) {
                 labels.add(new Label(Arguments.toNonEmptyKeys(steps.next().getArguments())));
             } else if (isEdge && (name.equals("from") || name.equals("to")) && !endpoints.containsKey(name)) {
@@ -128,7 +139,22 @@ final class WriteBuilder {
                 isEdge
                         ? new AddEdge(template, computedKeys, operands)
                         : new AddVertex(template, computedKeys, operands));
+        requireSupport(
+                setWrites.stream()
+                        .map(AddToSet::key)
+                        .noneMatch(key -> created.entries.containsKey(key) || computedKeys.contains(key)),
+                "a key has two cardinalities");
         builder.nodes.addAll(labels);
+        builder.nodes.addAll(setWrites);
+    }
+
+    private static boolean hasSetCardinality(Object[] arguments) {
+        return arguments.length == 3 && arguments[0] == Cardinality.set;
+    }
+
+    /** A computed value could make one set grow with every row, at a cost per row that grows with it. */
+    private static AddToSet translateSetWrite(Object[] arguments) {
+        return new AddToSet(Arguments.toKey(arguments[1]), Arguments.toScalar(arguments[2]));
     }
 
     private List<PlanNode> buildEndpoint(Object argument) {
@@ -156,6 +182,10 @@ final class WriteBuilder {
     }
 
     private void addSetProperty(Object[] arguments) {
+        if (hasSetCardinality(arguments)) {
+            builder.nodes.add(translateSetWrite(arguments));
+            return;
+        }
         if (arguments.length == 1 && arguments[0] instanceof Map<?, ?> map) {
             Map<String, Object> properties = new LinkedHashMap<>();
             map.forEach((key, value) -> properties.put(Arguments.toKey(key), Arguments.toScalar(value)));
@@ -181,7 +211,15 @@ final class WriteBuilder {
 
     private void addMerge(Instruction step) {
         boolean isEdge = step.getOperator().equals("mergeE");
-        Map<?, ?> searchMap = requireType(Arguments.getOnlyArgument(step), Map.class);
+        Map<Merge, Object> options = takeOptions();
+        Object argument = step.getArguments().length == 0 ? new Bytecode() : Arguments.getOnlyArgument(step);
+        if (!(argument instanceof Map<?, ?> searchMap)
+                || options.get(Merge.onCreate) instanceof Bytecode
+                || options.get(Merge.onMatch) instanceof Bytecode
+                || (isEdge && searchMap.containsKey(T.id))) {
+            addComputedMerge(isEdge, argument, options);
+            return;
+        }
         searchMap.forEach((key, value) -> {
             if (!(isEdge && (key == Direction.OUT || key == Direction.IN))) {
                 created.putEntry(key, value);
@@ -190,6 +228,27 @@ final class WriteBuilder {
         ElementTemplate search = created.toTemplate();
         search.properties()
                 .forEach((key, value) -> requireType(PropertyFilters.tryTranslate(key, value), PropertyFilter.class));
+
+        created.putEntries(options.remove(Merge.onCreate));
+        TemplateDraft changes = new TemplateDraft();
+        changes.putEntries(options.remove(Merge.onMatch));
+        ElementTemplate onMatch = changes.toTemplate();
+        requireSupport(onMatch.id() == null && onMatch.label() == null, "onMatch sets a token");
+        if (isEdge) {
+            operands.add(buildMergeEndpoint(searchMap.get(Direction.OUT), Merge.outV, options));
+            operands.add(buildMergeEndpoint(searchMap.get(Direction.IN), Merge.inV, options));
+
+            builder.nodes.add(new MergeEdge(search, created.toTemplate(), onMatch.properties(), operands));
+        } else {
+            requireSupport(options.isEmpty(), "it has an endpoint option");
+            builder.nodes.add(new MergeVertex(search, created.toTemplate(), onMatch.properties()));
+            if (search.id() != null) {
+                builder.compiler.literalIds.add(search.id());
+            }
+        }
+    }
+
+    private Map<Merge, Object> takeOptions() {
         Map<Merge, Object> options = new EnumMap<>(Merge.class);
         for (Instruction option = steps.nextIf("option"); option != null; option = steps.nextIf("option")) {
             Object[] arguments = option.getArguments();
@@ -199,23 +258,46 @@ final class WriteBuilder {
                             == null,
                     "an option is repeated");
         }
-        created.putEntries(options.remove(Merge.onCreate));
-        TemplateDraft changes = new TemplateDraft();
-        changes.putEntries(options.remove(Merge.onMatch));
-        ElementTemplate onMatch = changes.toTemplate();
-        requireSupport(onMatch.id() == null && onMatch.label() == null, "onMatch sets a token");
-        if (isEdge) {
-            operands.add(buildMergeEndpoint(searchMap.get(Direction.OUT), Merge.outV, options));
-            operands.add(buildMergeEndpoint(searchMap.get(Direction.IN), Merge.inV, options));
-            requireSupport(search.id() == null, "it searches by id");
-            builder.nodes.add(new MergeEdge(search, created.toTemplate(), onMatch.properties(), operands));
-        } else {
-            requireSupport(options.isEmpty(), "it has an endpoint option");
-            builder.nodes.add(new MergeVertex(search, created.toTemplate(), onMatch.properties()));
-            if (search.id() != null) {
-                builder.compiler.literalIds.add(search.id());
+        return options;
+    }
+
+    private void addComputedMerge(boolean isEdge, Object search, Map<Merge, Object> options) {
+        requireSupport(
+                builder.compiler.features.getPathMode() != PathMode.FULL,
+                "it has a computed map, and the query reads paths");
+        requireSupport(
+                isEdge || !(options.containsKey(Merge.outV) || options.containsKey(Merge.inV)),
+                "it has an endpoint option");
+        // TinkerPop refuses a wrong literal whether or not a traverser reaches the step.
+        try {
+            options.forEach((option, argument) -> {
+                if (argument instanceof Map<?, ?> map && (option == Merge.onCreate || option == Merge.onMatch)) {
+                    MergeMaps.checkMap(map, isEdge, option == Merge.onMatch);
+                }
+            });
+            if (search instanceof Map<?, ?> map) {
+                MergeMaps.checkMap(map, isEdge, false);
+                MergeMaps.combineMaps(
+                        map, options.get(Merge.onCreate) instanceof Map<?, ?> onCreate ? onCreate : Map.of());
             }
+        } catch (EvaluationException _) {
+            throw new UnsupportedStepException("a literal map is not legal");
         }
+        Map<Merge, List<PlanNode>> plans = new EnumMap<>(Merge.class);
+        options.forEach((option, argument) -> plans.put(option, buildMapOperand(argument)));
+        builder.nodes.add(new ComputedMerge(
+                isEdge,
+                buildMapOperand(search),
+                plans.get(Merge.onCreate),
+                plans.get(Merge.onMatch),
+                plans.get(Merge.outV),
+                plans.get(Merge.inV)));
+    }
+
+    private List<PlanNode> buildMapOperand(Object argument) {
+        return argument instanceof Bytecode
+                ? builder.buildOperand(argument)
+                : List.of(ValueSteps.createConstant(Arguments.toLiteral(requireType(argument, Map.class))));
     }
 
     private List<PlanNode> buildMergeEndpoint(@Nullable Object value, Merge token, Map<Merge, Object> options) {

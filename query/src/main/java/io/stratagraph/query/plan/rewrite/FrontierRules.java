@@ -14,6 +14,7 @@ import io.stratagraph.query.plan.PlanNode.Reduce;
 import io.stratagraph.query.plan.PlanNode.Repeat;
 import io.stratagraph.query.plan.PlanNode.Search;
 import io.stratagraph.query.plan.PlanNode.Sort;
+import io.stratagraph.query.plan.PlanNode.TermSearch;
 import io.stratagraph.query.plan.PlanNode.Unfold;
 import io.stratagraph.query.plan.Plans;
 import io.stratagraph.query.plan.value.Reduction;
@@ -92,6 +93,7 @@ final class FrontierRules {
                         || node instanceof ExpandDistinct
                         || node instanceof Search
                         || node instanceof OrderedRead
+                        || node instanceof TermSearch
                         || node instanceof Apply
                         || node instanceof Branch
                 ? 1

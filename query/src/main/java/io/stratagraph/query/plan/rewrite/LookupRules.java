@@ -2,10 +2,10 @@ package io.stratagraph.query.plan.rewrite;
 
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.Operator;
+import io.stratagraph.model.value.CanonicalValues;
 import io.stratagraph.query.language.PropertyFilters;
 import io.stratagraph.query.plan.ElementFilter;
 import io.stratagraph.query.plan.KeyDemand;
-import io.stratagraph.query.plan.PathMode;
 import io.stratagraph.query.plan.PlanNode;
 import io.stratagraph.query.plan.PlanNode.Compute;
 import io.stratagraph.query.plan.PlanNode.Correlation;
@@ -20,7 +20,6 @@ import io.stratagraph.query.plan.PlanNode.Reduce;
 import io.stratagraph.query.plan.PlanNode.Search;
 import io.stratagraph.query.plan.PlanNode.Sort;
 import io.stratagraph.query.plan.PlanNode.Test;
-import io.stratagraph.query.plan.PlanNode.Unfold;
 import io.stratagraph.query.plan.PlanNode.Where;
 import io.stratagraph.query.plan.Plans;
 import io.stratagraph.query.plan.value.ConstantFunction;
@@ -60,7 +59,7 @@ final class LookupRules {
     static void planLookups(List<PlanNode> plan, PlanRewriter query) {
         for (int index = 0; index + 1 < plan.size(); index++) {
             List<PlanNode> laterSteps = plan.subList(index + 1, plan.size());
-            if (plan.get(index) instanceof Search search && query.pathMode() != PathMode.NONE) {
+            if (plan.get(index) instanceof Search search && Plans.containsNode(laterSteps, Where.class::isInstance)) {
                 plan.set(
                         index,
                         search.withCorrelations(new LookupRules(query, null).visitSource(laterSteps).correlations));
@@ -174,11 +173,16 @@ final class LookupRules {
     }
 
     private void addComparison(ValueTracker.Origin subject, Operator operator, ValueTracker.Input input) {
-        List<PlanNode> operand = new ArrayList<>(input.operand());
-        if (operator == Operator.WITHIN) {
-            operand.add(new Unfold("members", members -> Values.castValue(members, Collection.class, "within()")));
-        }
-        operand.add(new Reduce(Reduction.FOLD));
+        List<PlanNode> operand = Plans.concatenate(
+                input.operand(),
+                List.of(
+                        operator == Operator.WITHIN
+                                ? new Compute(
+                                        "members",
+                                        members -> CanonicalValues.ignoreBulk(
+                                                Values.castValue(members, Collection.class, "within()")),
+                                        true)
+                                : new Reduce(Reduction.FOLD)));
         Operator relation = operator == Operator.WITHIN ? Operator.EQ : operator;
         ValueTracker.Origin element = subject instanceof ValueTracker.Id id ? id.element() : subject;
         if (subject instanceof ValueTracker.Property property) {

@@ -20,10 +20,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param includesStart whether a walk of no hops counts
  * @param needsFilter whether that holds only after the filter that follows the loop, which equals {@code target}
+ * @param endsOtherWalks whether the walks of {@code maxHopCount} hops to other vertices are results too
  * @param mayRepeatWalks whether one walk can be both emitted and the end of the loop
  */
 record LoopExit(
-        ElementFilter target, long maxHopCount, boolean includesStart, boolean needsFilter, boolean mayRepeatWalks) {
+        ElementFilter target,
+        long maxHopCount,
+        boolean includesStart,
+        boolean needsFilter,
+        boolean endsOtherWalks,
+        boolean mayRepeatWalks) {
     /** A condition on {@code loops()} that holds for no smaller count is not recognized. */
     private static final int MAX_LOOP_COUNT = 256;
 
@@ -45,11 +51,13 @@ record LoopExit(
             }
         }
         boolean includesStart = loop.before().emit() != null || (isUntilFirst && !targets.isEmpty());
-        boolean needsFilter = maxHopCount != PlanNode.UNBOUNDED || (emit != null && emit.isEmpty());
-        if ((emit == null ? targets.isEmpty() : !emit.isEmpty() && !addTarget(emit, targets))
-                || (needsFilter && !(next != null && addTarget(List.of(next), targets)))
-                || targets.size() != 1
-                || maxHopCount < 1) {
+        boolean emitsAll = emit != null && emit.isEmpty();
+        if (emit == null ? targets.isEmpty() : !emitsAll && !addTarget(emit, targets)) {
+            return null;
+        }
+        boolean needsFilter =
+                (emitsAll || maxHopCount != PlanNode.UNBOUNDED) && next != null && addTarget(List.of(next), targets);
+        if (targets.size() != 1 || maxHopCount < 1 || (emitsAll && !needsFilter)) {
             return null;
         }
         return new LoopExit(
@@ -57,6 +65,7 @@ record LoopExit(
                 maxHopCount,
                 includesStart,
                 needsFilter,
+                !needsFilter && maxHopCount != PlanNode.UNBOUNDED,
                 emit != null && !loop.before().equals(LoopTest.NONE));
     }
 

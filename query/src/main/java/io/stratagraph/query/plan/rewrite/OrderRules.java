@@ -7,6 +7,7 @@ import io.stratagraph.query.language.TieBreaker;
 import io.stratagraph.query.plan.ElementFilter;
 import io.stratagraph.query.plan.PlanNode;
 import io.stratagraph.query.plan.PlanNode.Dedup;
+import io.stratagraph.query.plan.PlanNode.Exists;
 import io.stratagraph.query.plan.PlanNode.Expand;
 import io.stratagraph.query.plan.PlanNode.Filter;
 import io.stratagraph.query.plan.PlanNode.Label;
@@ -46,21 +47,31 @@ final class OrderRules {
     /**
      * Turns {@code order().tail(n)} into the first {@code n} of the reverse order, sorted again. That needs a total order: one of
      * elements with a tie-breaker, or of property values by themselves. In a loop, {@code tail()} has another meaning.
+     * Steps in between that may drop a row also become a condition of the reverse order.
      */
     static void reverseTails(List<PlanNode> plan, PlanUsage usage) {
         for (int index = 1; usage.hasSingleInput() && index < plan.size(); index++) {
             if (plan.get(index) instanceof Sort sort && hasTotalOrder(sort, plan.subList(0, index))) {
                 int next = index + 1;
-                while (next < plan.size() && Plans.isOneToOne(plan.get(next))) {
+                while (next < plan.size() && ValueTracker.canFollow(plan.get(next))) {
                     next++;
                 }
                 if (next < plan.size() && plan.get(next) instanceof Tail tail && tail.count() > 0) {
-                    plan.remove(next);
-                    plan.addAll(index, List.of(reverseSort(sort), new Range(0, tail.count())));
-                    index += 2;
+                    List<PlanNode> steps = List.copyOf(plan.subList(index + 1, next));
+                    boolean keepsRows = steps.stream().allMatch(Plans::isOneToOne) || readsSortKey(steps, sort);
+                    List<PlanNode> selection = keepsRows
+                            ? List.of(reverseSort(sort), new Range(0, tail.count()))
+                            : List.of(reverseSort(sort), new Exists(List.of(steps), false), new Range(0, tail.count()));
+                    plan.addAll(index, selection);
+                    index += selection.size();
                 }
             }
         }
+    }
+
+    private static boolean readsSortKey(List<PlanNode> steps, Sort sort) {
+        String key = PushdownRules.findKey(steps);
+        return key != null && key.equals(PushdownRules.findKey(sort.children().getFirst()));
     }
 
     private static boolean hasTotalOrder(Sort sort, List<PlanNode> earlierSteps) {
@@ -109,7 +120,6 @@ final class OrderRules {
                 search.limit() == PlanNode.UNBOUNDED && search.correlations().isEmpty();
             case Expand expand ->
                 !query.isMutating()
-                        && expand.queries().size() == 1
                         && LookupRules.readsWholeLists(expand)
                         && expand.getQuery().output() == AdjacencyQuery.Output.EDGES
                         && !expand.getQuery().labels().isEmpty();
@@ -119,13 +129,15 @@ final class OrderRules {
 
     private void planOrderedRead(int start, boolean hasSingleInput) {
         PlanNode source = plan.get(start);
+        boolean readsOnce = hasSingleInput
+                && !(source instanceof Expand expand && expand.queries().size() > 1);
         List<PropertyFilter> filters = source instanceof Search search
                 ? search.filter().filters()
                 : ((Expand) source).getQuery().filters();
         ValueTracker tracker = new ValueTracker(
                 query.stepLabels(), ElementFilter.ofPushdown(List.of(), filters).getTestedKeys());
         int end = start + 1;
-        for (; end < plan.size() && isStateless(plan.get(end), tracker, hasSingleInput); end++) {
+        for (; end < plan.size() && isStateless(plan.get(end), tracker, readsOnce); end++) {
             if (!(plan.get(end) instanceof Dedup)) {
                 tracker.advance(plan.get(end));
             }
@@ -137,8 +149,8 @@ final class OrderRules {
         if (sort == null || order == null) {
             return;
         }
-        // The sort is also a barrier, which a write must not overtake, and it spans the results for all inputs.
-        boolean isSortRepeated = consumer instanceof Reduce || query.isMutating() || !hasSingleInput;
+        // The sort is also a barrier, which a write must not overtake, and it spans all inputs and both directions.
+        boolean isSortRepeated = consumer instanceof Reduce || query.isMutating() || !readsOnce;
         long limit = consumer instanceof Reduce ? 1 : sort.limit();
         if (limit == PlanNode.UNBOUNDED && (isSortRepeated || !precedesLimit(end + 1))) {
             return;
@@ -154,10 +166,10 @@ final class OrderRules {
     }
 
     /** The results of one read are distinct. Outside a loop, a {@code dedup} of them has no other rows to compare with. */
-    private boolean isStateless(PlanNode node, ValueTracker tracker, boolean hasSingleInput) {
+    private boolean isStateless(PlanNode node, ValueTracker tracker, boolean readsOnce) {
         return node instanceof Dedup dedup
                 ? dedup.children().isEmpty()
-                        && hasSingleInput
+                        && readsOnce
                         && usage.hasSingleInput()
                         && tracker.getCurrent() instanceof ValueTracker.Source
                 : ValueTracker.canFollow(node) && !(node instanceof Unfold);

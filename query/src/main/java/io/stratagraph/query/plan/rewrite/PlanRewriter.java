@@ -13,7 +13,7 @@ import java.util.Set;
  * @param distinguishesRows whether traversers have sacks or the query draws random numbers, so that equal rows differ
  * @param isMutating whether any step of the query writes
  * @param hasDrop whether any step of the query is {@code drop()}
- * @param stepLabels the arguments of all {@code as()} steps of the query
+ * @param stepLabels the arguments of all {@code as()} and {@code aggregate()} steps of the query
  */
 public record PlanRewriter(
         PathMode pathMode, boolean distinguishesRows, boolean isMutating, boolean hasDrop, Set<Object> stepLabels) {

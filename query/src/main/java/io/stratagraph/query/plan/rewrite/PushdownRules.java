@@ -374,7 +374,7 @@ public final class PushdownRules {
         return sort.tieBreaker() != null && sort.tieBreaker().order().equals(findOrder(sort));
     }
 
-    private static @Nullable String findKey(List<PlanNode> operand) {
+    static @Nullable String findKey(List<PlanNode> operand) {
         return operand.size() == 1
                         && operand.getFirst() instanceof ReadProperties read
                         && (read.view() == PropertyView.VALUE || read.view() == PropertyView.VALUES)

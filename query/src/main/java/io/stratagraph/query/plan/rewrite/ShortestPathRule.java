@@ -16,6 +16,7 @@ import io.stratagraph.query.plan.PlanNode.ReadPath;
 import io.stratagraph.query.plan.PlanNode.Reduce;
 import io.stratagraph.query.plan.PlanNode.Repeat;
 import io.stratagraph.query.plan.PlanNode.ShortestPath;
+import io.stratagraph.query.plan.PlanNode.Sort;
 import io.stratagraph.query.plan.PlanNode.TestPath;
 import io.stratagraph.query.plan.Plans;
 import io.stratagraph.query.plan.value.Reduction;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.apache.tinkerpop.gremlin.process.traversal.Order;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,9 +71,14 @@ final class ShortestPathRule {
     private PlanNode createSearch() {
         PlanNode search =
                 new ShortestPath(createHop(false), createHop(true), exit.target(), !isSimple, maxHopCount, false);
-        return exit.includesStart()
-                ? new Apply(List.of(List.of(new Has(exit.target())), List.of(search)), true)
-                : search;
+        List<List<PlanNode>> alternatives = new ArrayList<>(List.of(List.of(search)));
+        if (exit.includesStart()) {
+            alternatives.addFirst(List.of(new Has(exit.target())));
+        }
+        if (exit.endsOtherWalks()) {
+            alternatives.add(List.of(loop));
+        }
+        return alternatives.size() == 1 ? search : new Apply(alternatives, true);
     }
 
     private boolean parseHop(List<PlanNode> body) {
@@ -124,19 +131,31 @@ final class ShortestPathRule {
             startsPath &= index == 0 || node instanceof Filter || node instanceof Label;
         }
         Set<Object> ids = exit.target().ids();
-        boolean hasOneResult = isDistinct && ids != null && ids.size() == 1 && !exit.mayRepeatWalks();
+        boolean hasOneResult =
+                isDistinct && ids != null && ids.size() == 1 && !exit.mayRepeatWalks() && !exit.endsOtherWalks();
         boolean usesFirstResult = usage.findLimit(plan, consumerIndex) == 1
                 || (hasSingleInput && takesLeastLength(plan.subList(consumerIndex, plan.size())));
-        return (startsPath || !isSimple) && (hasSingleInput || !isDistinct) && (hasOneResult || usesFirstResult);
+        return (startsPath || !isSimple)
+                && (hasSingleInput || !(isDistinct || exit.endsOtherWalks()))
+                && (hasOneResult || usesFirstResult);
     }
 
-    /** Returns whether {@code plan} starts with {@code path().count(local).min()}. */
+    /** Returns whether {@code plan} starts with {@code path().count(local).min()} or {@code path().order().by(count(local)).limit(1)}. */
     private static boolean takesLeastLength(List<PlanNode> plan) {
-        return plan.size() >= 3
-                && plan.getFirst().equals(new ReadPath(null, null))
-                && plan.get(1) instanceof Compute compute
-                && compute.name().equals("count")
-                && plan.get(2).equals(new Reduce(Reduction.MIN));
+        if (plan.size() < 3 || !plan.getFirst().equals(new ReadPath(null, null))) {
+            return false;
+        }
+        return plan.get(1) instanceof Sort sort
+                ? sort.limit() == 1
+                        && sort.orders().equals(List.of(Order.asc))
+                        && isItemCount(sort.children().getFirst())
+                : isItemCount(plan.subList(1, 2)) && plan.get(2).equals(new Reduce(Reduction.MIN));
+    }
+
+    private static boolean isItemCount(List<PlanNode> steps) {
+        return steps.size() == 1
+                && steps.getFirst() instanceof Compute compute
+                && compute.name().equals("count");
     }
 
     private List<PlanNode> createHop(boolean isBackward) {

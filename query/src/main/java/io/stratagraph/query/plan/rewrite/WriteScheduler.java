@@ -4,9 +4,11 @@ import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.query.plan.KeyDemand;
 import io.stratagraph.query.plan.PlanNode;
 import io.stratagraph.query.plan.PlanNode.AddEdge;
+import io.stratagraph.query.plan.PlanNode.AddToSet;
 import io.stratagraph.query.plan.PlanNode.AddVertex;
 import io.stratagraph.query.plan.PlanNode.Apply;
 import io.stratagraph.query.plan.PlanNode.Branch;
+import io.stratagraph.query.plan.PlanNode.ComputedMerge;
 import io.stratagraph.query.plan.PlanNode.Drop;
 import io.stratagraph.query.plan.PlanNode.DropProperties;
 import io.stratagraph.query.plan.PlanNode.EdgeLookup;
@@ -20,6 +22,7 @@ import io.stratagraph.query.plan.PlanNode.Repeat;
 import io.stratagraph.query.plan.PlanNode.Search;
 import io.stratagraph.query.plan.PlanNode.SetProperties;
 import io.stratagraph.query.plan.PlanNode.SetProperty;
+import io.stratagraph.query.plan.PlanNode.TermSearch;
 import io.stratagraph.query.plan.PlanNode.Unbatch;
 import io.stratagraph.query.plan.PlanNode.Write;
 import io.stratagraph.query.plan.Plans;
@@ -72,7 +75,10 @@ final class WriteScheduler {
             }
             if (Plans.containsNode(
                     node,
-                    nested -> changesInput(nested) || nested instanceof MergeVertex || nested instanceof MergeEdge)) {
+                    nested -> changesInput(nested)
+                            || nested instanceof MergeVertex
+                            || nested instanceof MergeEdge
+                            || nested instanceof ComputedMerge)) {
                 return true;
             }
             isAtInput &=
@@ -83,6 +89,7 @@ final class WriteScheduler {
 
     private static boolean changesInput(PlanNode node) {
         return node instanceof SetProperty
+                || node instanceof AddToSet
                 || node instanceof SetProperties
                 || node instanceof DropProperties
                 || node instanceof Drop;
@@ -164,6 +171,12 @@ final class WriteScheduler {
                     changes.add(EDGES);
                     changes.addAll(merge.onMatch().keySet());
                 }
+                case AddToSet write -> changes.add(write.key());
+                case ComputedMerge merge ->
+                    changes.addAll(
+                            merge.onMatch() == null
+                                    ? List.of(merge.isEdge() ? EDGES : VERTICES)
+                                    : List.of(merge.isEdge() ? EDGES : VERTICES, EVERYTHING));
                 case Drop _, DropProperties _ -> changes.add(EVERYTHING);
                 default -> node.children().forEach(child -> addChanges(child, changes));
             }
@@ -195,7 +208,7 @@ final class WriteScheduler {
                         || (expand.bound() != null
                                 && changes.contains(expand.bound().key()));
             }
-            case EdgeLookup _ -> true;
+            case EdgeLookup _, TermSearch _ -> true;
             default -> false;
         };
     }

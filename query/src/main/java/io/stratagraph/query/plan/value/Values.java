@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.tinkerpop.gremlin.process.traversal.Path;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
 import org.apache.tinkerpop.gremlin.structure.Element;
 import org.apache.tinkerpop.gremlin.structure.Property;
 import org.apache.tinkerpop.gremlin.util.iterator.IteratorUtils;
@@ -106,8 +107,15 @@ public final class Values {
 
     /** Returns the work units of a function that visits the direct members of {@code value}. */
     public static int estimateWork(@Nullable Object value) {
-        if (value instanceof ElementValue || value instanceof Number) {
+        // A side effect is hashed, and its size takes a pass over its members.
+        if (value instanceof ElementValue
+                || value instanceof Number
+                || (value instanceof BulkSet<?> members
+                        && members.getAllContainedElementsClass() == VertexValue.class)) {
             return 1;
+        }
+        if (value instanceof BulkSet<?> members) {
+            return 1 + members.uniqueSize();
         }
         return 1
                 + (value instanceof Collection<?> items
@@ -175,7 +183,7 @@ public final class Values {
             case Element element -> EDGE_BYTES + sumBytes(IteratorUtils.list(element.properties()), depth);
             case byte[] bytes -> ENTRY_BYTES + (long) bytes.length;
             case ByteBuffer bytes -> ENTRY_BYTES + (long) bytes.remaining();
-            case Collection<?> items -> sumBytes(items, depth + 1);
+            case Collection<?> items -> sumBytes(CanonicalValues.ignoreBulk(items), depth + 1);
             case Map<?, ?> map -> sumEntryBytes(map, depth + 1);
             case Path path -> sumBytes(path.objects(), depth + 1) + (long) ENTRY_BYTES * path.size();
             case Map.Entry<?, ?> entry ->

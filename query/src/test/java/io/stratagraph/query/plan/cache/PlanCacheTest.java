@@ -29,6 +29,13 @@ class PlanCacheTest {
                 "g.V(x).repeat(outE().has('time', gt(y)).inV().dedup()).until(hasId(y)).limit(1).path()",
                 "g.V(x).repeat(bothE().has('time', lt(y)).otherV()).times(3).project('a').by(V(y).count()).math('a / 2')",
                 "g.V(x).outE().as('e').inV().repeat(outE().has('t', neq(y)).where(gt('e')).by('t').as('e').inV()).emit().dedup()",
+                "g.V().has('user', 'time', gte(x)).where(out().has('a', y)).order().by('time').by(id).limit(5)",
+                "g.V(x).as('a').V().has('user', 'age', gt(y)).where(eq('a')).by('phone')",
+                "g.V().union(has('a', x), has('b', y))",
+                "g.V(x).inE().where(outV().has('user', 'email', y))",
+                "g.V(x).bothE().bothV().hasId(y)",
+                "g.V(x).inE('paid').has('time', lt(y)).values('time').max()",
+                "g.V(x).repeat(both()).emit(has('a', y)).times(3).has('a', y).limit(1)",
                 "g.V(x).iterate(); g.V(y).next()"
             })
     void bindsThePlanThatTheCompilerBuilds(String script) {

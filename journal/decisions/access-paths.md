@@ -1,0 +1,82 @@
+# Access paths for ordinary spellings
+
+## Problem
+
+Ten of twelve public reports from users of other graph databases reproduced on release 0.3.0. The answers were right, but a natural spelling cost 10 to 370 times
+its best form, and a scan is refused past a million elements. `explain()` showed the cause each time: a rule matched one exact sequence of steps.
+
+## Result
+
+Key reads in `profile()`, after `bench load --edges 2000000` (93,022 accounts; vertex 36861 has 63,527 incoming payments). The second column is from the reports.
+Each row is the gain of one rule by itself. The host was overloaded, so no time is given.
+
+| Query | 0.3.0 | Now | Reference form | Rule |
+| --- | --- | --- | --- | --- |
+| `order().by(t, desc).by(id).limit(10)` | Scan | 10 | 10 | Order |
+| `where(out('uses_card')).order().by(t, desc).limit(10)` | Scan | 20 | 10 | Order |
+| `values(t).max()`; `order().by(t).tail(10)` | Scan | 1; 10 | 10 | Order |
+| `has(id, gt(80000)).order().by(id).limit(20)` | Scan | 20 | 10 | Consecutive ids |
+| `V(951).as('a').V().hasLabel('account').where(eq('a')).by('phone')` | Scan | 4 | 2 | Look-up |
+| `union(has('email', e), has('phone', p))` | Scan | 4 | 2 | Disjunction |
+| `inE('paid').where(outV().as('b'))`; `bothE().bothV().hasId(v)` | Whole list | 2; 2 | 1 | Look-up |
+| `inE('paid').values('created_at').max()` | Whole list | 1 | 1 | Ends of a list |
+| A loop with `loops().is(gte(4))` or `emit().times(4)` | One end | 5 | 5 | Loop exit |
+
+`AccessPathCostTest` keeps these and about 80 other spellings within three times their reference form.
+
+## One analysis instead of patterns
+
+`ValueTracker` follows the steps after a read, and says where a value comes from: a property of the element, its id, an end of the edge, or the input row. The order rule asks
+it about the sort key, and the look-up rule about both sides of a comparison. `where(eq('a')).by(k)`, `where('a', eq('b'))`, `values(k).as('p')` and `project(...).select(...)` therefore need no
+case of their own. The conditions stay in the plan, so a look-up only has to return a superset, and gives up at run time for a value that it cannot translate.
+
+## Order
+
+| Option | Verdict |
+| --- | --- |
+| Give the search a limit, and read the remaining ties, as sorted edges do | Rejected. A filter or `values()` between the search and the limit makes the limit unknown |
+| Stop the search once the sort has enough rows before the index position | Rejected as the only mode: `order().by(k).out().limit(n)` has no limit at the sort |
+| Sort segment by segment (`IncrementalSort`) | Chosen. It serves indexes, sorted edge lists and consecutive ids, and replaced the search's own order |
+
+- **Ties by id** are sorted as postings, before any vertex is read. A risk score with five values has thousands of ties, so reading them would have missed the goal by a factor of 200. An index lists integer
+  ids in Gremlin's order but strings by length, so a large group of string ids takes a pass over its postings.
+- **A vertex with several values** is listed at its first value that passes a filter on the key, which can be later than its maximum. Such searches now list those vertices first. The repeated search of a
+  commit does too; it could otherwise miss a phantom that is listed past the bound.
+- **`max()` promotes** its result to the widest type that it has seen, so an index that reads one value can return `5` where a scan returns `5.0`. Keeping the type would take a scan. The manual lists it as open.
+- **Ids have no order** in storage. An index on the id would cost every write. Only an integer compares with an integer bound, so reading the next integers is exact, and cheap for ids from a sequence. The last page still scans,
+  because nothing proves that no greater id exists.
+
+## Two conditions
+
+| Option | Verdict |
+| --- | --- |
+| Statistics per index | Not built: they are stale for a time range, which is the common case |
+| Probe more postings before the first candidate | Taxes every search that has a limit |
+| Probe in proportion to the rejected candidates, then intersect | Chosen. 600 results of a range of 900 and a country of 8,000 stay within the cost test's bound, and two conditions of 8,000 and 4,000 with 16 results read under 450 keys |
+
+The first design decided after each page. The sequence would then depend on the page size, and `range()` would return overlapping pages. Decisions are made at fixed candidate counts instead.
+
+## Pairs
+
+The first version read one pair per distinct other end. The triangle shape then took 208 reads for 8, since each end is a query of its own. A read-only window with over 16 ends now reads one page of each list in one
+batch, and seeks only where a list continues. A filter on a non-unique index does not seek: that would make a hop depend on the index tier.
+
+`has()` on a vertex whose record is in memory no longer reads it again. The first version asked every batch for its vertices as objects to find out, which added 12% to the allocation of `two_hop_count`;
+`RecordedCostsTest` showed it.
+
+## Counting edges
+
+The stored counts per label are written back with the rows, so they belong to no snapshot and are never exact. `E().count()` counts at each vertex instead, like `V().outE().count()`: 0.7 s for 2 million edges, where
+the fallback timed out after 100 s. `E().groupCount().by(label)` still moves every edge, in 5.8 s.
+
+## Batch upserts
+
+| Part | Decision |
+| --- | --- |
+| Look-ups of computed merges | The fallback caches the owners of a value, and evicts them at each write. The executor caches the *stored* owners in the transaction, where the write set is overlaid anyway, so nothing is evicted. Pairs are cached the same way |
+| A chain of 20,000 steps | Both paths call one step from the next. An iterative driver would need a rewrite of every operator, so a chain of over 200 steps runs on a platform thread with a stack for it |
+| Its time | 50 rows of 20 columns take under a second, and 799 rows about 8 s on an overloaded host. TinkerPop finds each placeholder step by a linear search when it replaces it. Not fixed; injected rows avoid it |
+| Set cardinality | Only with a literal value. The transaction copies a list at each write, which the fallback avoids by queueing writes |
+| `aggregate` | Only where its value does not depend on laziness: at the top level, and in the body of a top-level loop that only `cap` reads afterwards |
+
+Accepting a literal map in `merge()` changed one error message, and failed one Gherkin scenario until that message was restored.
