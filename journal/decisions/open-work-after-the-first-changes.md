@@ -6,7 +6,6 @@ What the first changes after 0.3.0 left open, and the traps that they uncovered.
 
 - One loop applies the whole stream, at about 200 ns per uncached change and 2.5 us per cached one on a busy host. At 150,000 writes/s that is a core, and a saturated loop delays every hit.
 - The stream is 73 bytes per change, or 30 MB/s per front server. Nothing stops fills or syncs at a low hit ratio. A leader change discards a partition's entries.
-- The replicated filter is not built. Its events need a hash of the property key, so that uncached rows are tested without decoding.
 - The differential and Gherkin tests have not run with the cache.
 
 ## Splits

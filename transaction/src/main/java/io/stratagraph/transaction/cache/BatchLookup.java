@@ -3,102 +3,136 @@ package io.stratagraph.transaction.cache;
 import io.stratagraph.model.IdList;
 import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.Slots;
-import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks up a batch of keys. A hit takes no lock, allocates nothing, and
- * writes shared memory only if its entry has lost credit. It belongs to one lane.
+ * Looks up keys of one read, a batch at a time. A hit takes no lock, and writes shared memory only if its entry has lost credit. An
+ * instance is short-lived, because G1's barrier makes each store of a reference into an old array a memory fence.
  */
 final class BatchLookup {
-    static final int MAX_KEY_COUNT = TableProbe.MAX_KEY_COUNT;
-
     /** Further keys are read from storage, whose reads charge their results to the request's memory. */
     private static final int MAX_RESULT_BYTES = 128 << 10;
 
-    /** What one read has in common. */
+    /** Few keys pass a replicated filter. */
+    private static final int MAX_FILTERED_KEY_COUNT = 8;
+
+    /** What the keys of one read have in common. */
     record Query(KeyLookup lookup, IdList ids, SlotTable slots, long epoch, long timestamp) {}
 
-    /** The index among the read's ids of each key, which the caller sets. */
-    final int[] keyIndexes = new int[MAX_KEY_COUNT];
-
-    final Outcome[] outcomes = new Outcome[MAX_KEY_COUNT];
-    final @Nullable PartitionCache[] partitions = new PartitionCache[MAX_KEY_COUNT];
-
-    private final CacheOptions options;
-    private final TableProbe probe = new TableProbe();
-
-    BatchLookup(CacheOptions options) {
-        this.options = options;
+    /** Receives each key that is no hit. */
+    interface MissListener {
+        void onMiss(int index, Outcome outcome, @Nullable PartitionCache partition);
     }
 
-    /** Sets the first {@code count} of {@link #outcomes} and {@link #partitions}, and the result of each hit. */
-    void lookUpKeys(Query query, @Nullable PartitionCache[] caches, int count) {
-        for (int key = 0; key < count; key++) {
-            long hash = query.ids.getHash(keyIndexes[key]);
-            int partitionId = query.slots.getPartition(Slots.getSlot(hash));
-            PartitionCache partition = partitionId < caches.length ? caches[partitionId] : null;
-            partitions[key] = partition;
-            outcomes[key] = partition == null ? Outcome.ABSENT : checkPartition(query, partition);
-            probe.setKey(
-                    key, partition == null ? null : partition.table, EntryTable.computeTag(query.lookup.target, hash));
+    private final Query query;
+    private final KeyLookup lookup;
+    private final @Nullable PartitionCache[] caches;
+    private final CacheOptions options;
+    private final MissListener listener;
+    private final TableProbe probe;
+
+    /** For each key of the batch, its index among the ids, or the complement of that if its partition is closing. */
+    private final int[] keyIndexes;
+
+    private final PartitionCache[] partitions;
+    private int keyCount;
+    private int hitCount;
+
+    BatchLookup(
+            Query query,
+            @Nullable PartitionCache[] caches,
+            CacheOptions options,
+            int expectedCount,
+            MissListener listener) {
+        this.query = query;
+        this.lookup = query.lookup;
+        this.caches = caches;
+        this.options = options;
+        this.listener = listener;
+        int capacity =
+                Math.min(expectedCount, lookup.filter == null ? TableProbe.MAX_KEY_COUNT : MAX_FILTERED_KEY_COUNT);
+        this.probe = new TableProbe(capacity);
+        this.keyIndexes = new int[capacity];
+        this.partitions = new PartitionCache[capacity];
+    }
+
+    /** Looks up the id at {@code index}, at the latest in {@link #finishKeys}. */
+    void addKey(int index) {
+        long hash = query.ids.getHash(index);
+        int partitionId = query.slots.getPartition(Slots.getSlot(hash));
+        PartitionCache partition = partitionId < caches.length ? caches[partitionId] : null;
+        if (partition == null || partition.epoch != query.epoch) {
+            listener.onMiss(index, partition == null ? Outcome.ABSENT : Outcome.UNUSABLE, null);
+            return;
         }
-        probe.locateKeys(count);
-        for (int key = 0; key < count; key++) {
-            if (probe.locations[key] == EntryIndex.NO_LOCATION || !query.lookup.hasAllTokens) {
-                outcomes[key] = Outcome.ABSENT;
-            } else if (outcomes[key] == Outcome.HIT) {
-                outcomes[key] = readEntry(query, Objects.requireNonNull(partitions[key]), key);
+        // In this order, a sync that ends meanwhile causes no miss, and sets and entries are read after its events are
+        // applied.
+        boolean isClosing = partition.isClosing(query.timestamp);
+        if (!isClosing && partition.getClosedTimestamp() < query.timestamp) {
+            listener.onMiss(index, Outcome.UNUSABLE, partition);
+            return;
+        }
+        MatchSet matches = lookup.filter == null ? null : partition.findMatchSet(lookup.filter);
+        if (matches == null || !matches.excludesVertex(hash, query.timestamp)) {
+            enqueueKey(isClosing ? ~index : index, hash, partition);
+        } else if (isClosing) {
+            listener.onMiss(index, Outcome.CLOSING, partition);
+        } else {
+            lookup.rejectVertex(index);
+            hitCount++;
+        }
+    }
+
+    /** Returns the number of hits. */
+    int finishKeys() {
+        probe.locateKeys(keyCount);
+        for (int key = 0; key < keyCount; key++) {
+            int index = keyIndexes[key];
+            Outcome outcome = probe.locations[key] == EntryIndex.NO_LOCATION || !lookup.hasAllTokens
+                    ? Outcome.ABSENT
+                    : index < 0 ? Outcome.CLOSING : readEntry(partitions[key], key, index);
+            if (outcome == Outcome.HIT) {
+                hitCount++;
+            } else {
+                listener.onMiss(index < 0 ? ~index : index, outcome, partitions[key]);
             }
         }
+        keyCount = 0;
+        return hitCount;
     }
 
-    /** Lets the collector remove the caches that have been discarded. */
-    void clearPartitions() {
-        Arrays.fill(partitions, null);
-        probe.clearKeys();
+    private void enqueueKey(int keyIndex, long hash, PartitionCache partition) {
+        keyIndexes[keyCount] = keyIndex;
+        partitions[keyCount] = partition;
+        probe.setKey(keyCount, partition.table, EntryTable.computeTag(lookup.target, hash));
+        if (++keyCount == keyIndexes.length) {
+            finishKeys();
+        }
     }
 
-    /** Returns a hit if the entries that are located after this call may serve the snapshot. */
-    private static Outcome checkPartition(Query query, PartitionCache partition) {
-        if (partition.epoch != query.epoch || !partition.names.equals(query.lookup.names)) {
+    private Outcome readEntry(PartitionCache partition, int key, int index) {
+        if (lookup.resultBytes > MAX_RESULT_BYTES || !partition.names.equals(lookup.names)) {
             return Outcome.UNUSABLE;
         }
-        // In this order, a sync that ends meanwhile causes no miss.
-        if (partition.isClosing(query.timestamp)) {
-            return Outcome.CLOSING;
-        }
-        return partition.getClosedTimestamp() >= query.timestamp ? Outcome.HIT : Outcome.UNUSABLE;
-    }
-
-    private Outcome readEntry(Query query, PartitionCache partition, int key) {
-        if (query.lookup.resultBytes > MAX_RESULT_BYTES) {
-            return Outcome.UNUSABLE;
-        }
-        int index = keyIndexes[key];
         if (probe.locations[key] > 0) {
-            return readPackedEntry(query, partition, probe.segments[key], probe.locations[key], index);
+            return readPackedEntry(partition, probe.segments[key], probe.locations[key], index);
         }
         OpenEntry entry = partition.table.findOpenEntry(probe.locations[key]);
-        if (entry != null
-                && entry.target == query.lookup.target
-                && query.ids.equalsEncoded(index, entry.encodedId, 0)) {
-            return readOpenEntry(query, partition, entry, index);
+        if (entry != null && entry.target == lookup.target && query.ids.equalsEncoded(index, entry.encodedId, 0)) {
+            return readOpenEntry(partition, entry, index);
         }
         // The entry has been packed since its location was read.
         int location = partition.table.findLocation(probe.getTag(key));
         return location > 0
-                ? readPackedEntry(query, partition, partition.table.peekSegment(location), location, index)
+                ? readPackedEntry(partition, partition.table.peekSegment(location), location, index)
                 : Outcome.UNUSABLE;
     }
 
-    private static Outcome readPackedEntry(
-            Query query, PartitionCache partition, byte @Nullable [] segment, int location, int index) {
+    private Outcome readPackedEntry(PartitionCache partition, byte @Nullable [] segment, int location, int index) {
         int entry = EntryLog.getOffset(location);
         if (segment == null
                 || !EntryLog.holdsLocation(segment, location)
-                || PackedEntry.getTarget(segment, entry) != query.lookup.target
+                || PackedEntry.getTarget(segment, entry) != lookup.target
                 || !query.ids.equalsEncoded(index, segment, PackedEntry.getIdOffset(entry))) {
             return Outcome.ABSENT;
         }
@@ -109,20 +143,20 @@ final class BatchLookup {
             PackedEntry.setCredit(segment, entry, EntryTable.MAX_CREDIT);
         }
         int start = PackedEntry.getValueOffset(segment, entry);
-        int end = start + PackedEntry.getValueLength(segment, entry);
-        return query.lookup.evaluateValue(partition, segment, start, end, index);
+        return lookup.evaluateValue(
+                partition, segment, start, start + PackedEntry.getValueLength(segment, entry), index);
     }
 
-    private Outcome readOpenEntry(Query query, PartitionCache partition, OpenEntry entry, int index) {
+    private Outcome readOpenEntry(PartitionCache partition, OpenEntry entry, int index) {
         CacheEntry state = entry.state;
         if (entry.credit <= EntryTable.RENEWED_CREDIT) {
             entry.credit = EntryTable.MAX_CREDIT;
         }
         if (!CacheEntry.servesSnapshot(state.baseTimestamp(), query.timestamp)
-                || state.hasBlockingChange(query.timestamp, query.lookup)) {
+                || state.hasBlockingChange(query.timestamp, lookup)) {
             return Outcome.UNUSABLE;
         }
         byte[] value = state.computeValue(query.timestamp, options);
-        return query.lookup.evaluateValue(partition, value, 0, value.length, index);
+        return lookup.evaluateValue(partition, value, 0, value.length, index);
     }
 }

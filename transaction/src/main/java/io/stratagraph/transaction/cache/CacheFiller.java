@@ -5,7 +5,6 @@ import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.protocol.cluster.ClusterView;
-import io.stratagraph.protocol.cluster.ReadPolicy;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.stream.ChangeEvents;
 import io.stratagraph.runtime.Futures;
@@ -55,7 +54,7 @@ final class CacheFiller {
     CacheFiller(
             NodeRuntime runtime,
             ClusterView view,
-            ReadPolicy readPolicy,
+            ReadBatcher batcher,
             StreamClient streams,
             CacheOptions options,
             CacheMetrics metrics) {
@@ -64,7 +63,7 @@ final class CacheFiller {
         this.streams = streams;
         this.options = options;
         this.metrics = metrics;
-        this.batcher = new ReadBatcher(runtime, view, readPolicy);
+        this.batcher = batcher;
     }
 
     /** Adds the entries that {@code operation} needs at {@code vertex}, where its lookup had {@code outcome}. */

@@ -10,19 +10,29 @@ import java.time.Duration;
  * @param longListLength how many are cached for a query that needs more
  * @param maxChangeCount an entry with more changes that it cannot merge is removed
  * @param retention how long an entry still serves the snapshots from before a change
+ * @param testsPerSample how many tested vertices a lane counts before it reports their filters; also the page size of a filter's scan
  */
 public record CacheOptions(
-        long capacityBytes, int shortListLength, int longListLength, int maxChangeCount, Duration retention) {
+        long capacityBytes,
+        int shortListLength,
+        int longListLength,
+        int maxChangeCount,
+        Duration retention,
+        int testsPerSample) {
     public CacheOptions {
-        if (capacityBytes < 1 || shortListLength < 1 || longListLength <= 2 * shortListLength || maxChangeCount < 1) {
+        if (capacityBytes < 1
+                || shortListLength < 1
+                || longListLength <= 2 * shortListLength
+                || maxChangeCount < 1
+                || testsPerSample < 1) {
             throw new IllegalArgumentException(
-                    "Expected positive capacityBytes=%d, shortListLength=%d and maxChangeCount=%d, and longListLength=%d above twice the short one"
-                            .formatted(capacityBytes, shortListLength, maxChangeCount, longListLength));
+                    "Expected positive capacityBytes=%d, shortListLength=%d, maxChangeCount=%d and testsPerSample=%d, and longListLength=%d above twice the short one"
+                            .formatted(capacityBytes, shortListLength, maxChangeCount, testsPerSample, longListLength));
         }
     }
 
     /** The list lengths are those that a storage node keeps in memory. */
     public static CacheOptions ofCapacity(long capacityBytes) {
-        return new CacheOptions(capacityBytes, 32, 256, 64, Duration.ofMillis(100));
+        return new CacheOptions(capacityBytes, 32, 256, 64, Duration.ofMillis(100), 4_096);
     }
 }

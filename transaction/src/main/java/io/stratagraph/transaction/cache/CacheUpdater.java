@@ -40,6 +40,7 @@ final class CacheUpdater {
 
     final PartitionCache cache;
     final StreamMethods.ListLayout layout;
+    final FilterUpdater filters;
     private final EntryTable table;
     private final CacheOptions options;
     private final ChangeDecoder decoder;
@@ -61,6 +62,7 @@ final class CacheUpdater {
         this.table = cache.table;
         this.options = options;
         this.decoder = new ChangeDecoder(cache.names, layout.orders());
+        this.filters = new FilterUpdater(cache, decoder);
         this.batch = batch;
         this.retention = Timestamps.fromNanos(options.retention().toNanos());
     }
@@ -94,12 +96,18 @@ final class CacheUpdater {
         ByteReader reader = new ByteReader(events, offset, events.length - offset);
         for (int count = batch.readItems(reader); count > 0; count = batch.readItems(reader)) {
             // No entry appears while events are applied, so a key without a location needs no second look.
-            batch.locateEntries(table, count);
+            TableProbe probe = batch.locateEntries(table, count);
             for (int index = 0; index < count; index++) {
                 if (batch.targets[index] == EventBatch.NO_TARGET) {
                     releaseTransaction(batch.transactionIds[index], batch.timestamps[index]);
-                } else if (batch.probe.locations[index] != EntryIndex.NO_LOCATION) {
-                    addChange(events, index);
+                    continue;
+                }
+                if (batch.targets[index] == ChangeEvents.ROW) {
+                    filters.addChange(
+                            batch.idHashes[index], events, batch.changeOffsets[index], batch.changeLengths[index]);
+                }
+                if (probe.locations[index] != EntryIndex.NO_LOCATION) {
+                    addChange(events, index, probe.getTag(index));
                 }
             }
         }
@@ -151,7 +159,7 @@ final class CacheUpdater {
     }
 
     void mergeOldChanges() {
-        long horizon = cache.getClosedTimestamp() - retention;
+        long horizon = getEarlyMergeTimestamp() - retention;
         while (!changedEntries.isEmpty() && changedEntries.element().timestamp <= horizon) {
             OpenEntry entry = changedEntries.remove().entry;
             if (entry.isOpen()) {
@@ -177,13 +185,14 @@ final class CacheUpdater {
         cache.setRanks(ranks);
     }
 
-    private void addChange(byte[] events, int index) {
-        OpenEntry entry = table.findEntry(
-                batch.targets[index],
-                batch.probe.getTag(index),
-                events,
-                batch.idOffsets[index],
-                batch.idLengths[index]);
+    private void addChange(byte[] events, int index, int tag) {
+        if (batch.targets[index] != ChangeEvents.ROW
+                && batch.changeLengths[index] > 0
+                && table.lacksList(tag, decoder.readLabel(batch.openChange(events, index)))) {
+            return;
+        }
+        OpenEntry entry =
+                table.findEntry(batch.targets[index], tag, events, batch.idOffsets[index], batch.idLengths[index]);
         if (entry == null || entry.state.baseTimestamp() == CacheEntry.OVERSIZED) {
             return;
         }
@@ -192,9 +201,7 @@ final class CacheUpdater {
             return;
         }
         Change change = decoder.decodeChange(
-                batch.transactionIds[index],
-                batch.timestamps[index],
-                new ByteReader(events, batch.changeOffsets[index], batch.changeLengths[index]));
+                batch.transactionIds[index], batch.timestamps[index], batch.openChange(events, index));
         if (cache.names.isFull()) {
             table.removeEntry(entry.tag);
         } else if (!entry.state.isExcluded(change.scope()) && !isIgnored(entry.state.base(), change)) {

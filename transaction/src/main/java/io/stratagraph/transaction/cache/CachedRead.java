@@ -4,14 +4,13 @@ import io.stratagraph.transaction.read.FrontierRead;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One read through the cache. Its misses go to storage at once. A key that has an entry, but whose partition has yet to close the
  * timestamp, is evaluated after that partition's sync, so the read waits for no other partition.
  */
-final class CachedRead implements Runnable {
+final class CachedRead implements Runnable, BatchLookup.MissListener {
     private static final int BYTES_PER_WORK_UNIT = 32;
 
     private final LaneReader lane;
@@ -23,7 +22,7 @@ final class CachedRead implements Runnable {
 
     private List<PartitionCache> closingPartitions = List.of();
     private @Nullable IntArrayList missedIndexes;
-    private int hitCount;
+    private boolean hasWaited;
 
     CachedRead(LaneReader lane, FrontierRead<?> read, BatchLookup.Query query) {
         this.lane = lane;
@@ -40,11 +39,12 @@ final class CachedRead implements Runnable {
         IntArrayList indexes = deferredIndexes;
         deferredIndexes = null;
         missedIndexes = null;
-        hitCount = 0;
+        hasWaited = indexes != null;
+        int hitCount;
         int startBytes = query.lookup().resultBytes;
         try {
             read.getContext().throwIfCancelled();
-            lookUpKeys(indexes);
+            hitCount = lookUpKeys(indexes);
             read.getContext().recordWork(hitCount + (query.lookup().resultBytes - startBytes) / BYTES_PER_WORK_UNIT);
             lane.countKeys(hitCount, missedIndexes == null ? 0 : missedIndexes.size());
             if (missedIndexes != null) {
@@ -67,26 +67,23 @@ final class CachedRead implements Runnable {
         return !closingPartitions.isEmpty();
     }
 
-    private void lookUpKeys(@Nullable IntArrayList indexes) {
-        BatchLookup batch = lane.batch;
-        int keyCount = indexes == null ? query.ids().size() : indexes.size();
-        for (int start = 0; start < keyCount; start += BatchLookup.MAX_KEY_COUNT) {
-            int count = Math.min(BatchLookup.MAX_KEY_COUNT, keyCount - start);
-            for (int key = 0; key < count; key++) {
-                batch.keyIndexes[key] = indexes == null ? start + key : indexes.getInt(start + key);
-            }
-            batch.lookUpKeys(query, lane.cache.streams.getCaches(), count);
-            for (int key = 0; key < count; key++) {
-                Outcome outcome = batch.outcomes[key];
-                if (outcome == Outcome.HIT) {
-                    hitCount++;
-                } else if (outcome == Outcome.CLOSING && indexes == null) {
-                    deferKey(batch.keyIndexes[key], Objects.requireNonNull(batch.partitions[key]));
-                } else {
-                    addMiss(batch.keyIndexes[key], batch.partitions[key], outcome);
-                }
-            }
+    @Override
+    public void onMiss(int index, Outcome outcome, @Nullable PartitionCache partition) {
+        if (outcome == Outcome.CLOSING && partition != null && !hasWaited) {
+            deferKey(index, partition);
+        } else {
+            addMiss(index, partition, outcome);
         }
+    }
+
+    /** Returns the number of hits among the keys at {@code indexes}, or among all if that is null. */
+    private int lookUpKeys(@Nullable IntArrayList indexes) {
+        int keyCount = indexes == null ? query.ids().size() : indexes.size();
+        BatchLookup batch = new BatchLookup(query, lane.cache.streams.getCaches(), lane.cache.options, keyCount, this);
+        for (int key = 0; key < keyCount; key++) {
+            batch.addKey(indexes == null ? key : indexes.getInt(key));
+        }
+        return batch.finishKeys();
     }
 
     private void deferKey(int index, PartitionCache partition) {

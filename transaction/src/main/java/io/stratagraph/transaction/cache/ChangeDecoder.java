@@ -73,6 +73,12 @@ final class ChangeDecoder {
         return new Change(transactionId, minCommitTimestamp, false, operation, scope, orderKey, content.toByteArray());
     }
 
+    /** Returns the token of the label in the change of an edge that {@code reader} holds. */
+    int readLabel(ByteReader reader) {
+        reader.skip(1);
+        return readToken(reader);
+    }
+
     private void copyEdge(ByteReader reader, int orderKey) {
         int idsOffset = reader.getPosition();
         ElementId.skip(reader);
@@ -93,7 +99,8 @@ final class ChangeDecoder {
         Fields.writeField(content, token, reader.getBuffer(), reader.skip(length), length);
     }
 
-    private int readToken(ByteReader reader) {
+    /** Reads a name of the partition, and returns its token in the cache. */
+    int readToken(ByteReader reader) {
         int index = reader.readVarInt() - 1;
         if (index < 0) {
             return names.intern(reader.readName());

@@ -2,6 +2,7 @@ package io.stratagraph.transaction.cache;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.protocol.stream.ChangeEvents;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -92,6 +93,20 @@ final class EntryTable {
         return findEntry(target, computeTag(target, encodedId), encodedId, 0, encodedId.length);
     }
 
+    /** Returns true only if {@code tag} has no entry with a list for {@code label}. It copies nothing, unlike {@link #findEntry}. */
+    boolean lacksList(int tag, int label) {
+        int location = findLocation(tag);
+        if (location <= 0) {
+            return false;
+        }
+        byte[] segment = Objects.requireNonNull(log.peekSegment(location));
+        int entry = EntryLog.getOffset(location);
+        int start = PackedEntry.getValueOffset(segment, entry);
+        return PackedEntry.getTarget(segment, entry) == ChangeEvents.ROW
+                || Fields.findField(segment, start, start + PackedEntry.getValueLength(segment, entry), label)
+                        == Fields.NOT_FOUND;
+    }
+
     /** Returns an entry that {@link #putEntry} adds. */
     static OpenEntry createEntry(int target, byte[] encodedId, CacheEntry state) {
         return new OpenEntry(target, computeTag(target, encodedId), encodedId, state, EVICTION_COST);
@@ -129,6 +144,10 @@ final class EntryTable {
         if (log.getSegmentCount() > 0) {
             cleanOldestSegment(0);
         }
+    }
+
+    long getCapacityBytes() {
+        return capacityBytes;
     }
 
     int getSegmentCount() {

@@ -27,8 +27,6 @@ final class EventBatch {
     final int[] changeOffsets = new int[MAX_ITEM_COUNT];
     final int[] changeLengths = new int[MAX_ITEM_COUNT];
 
-    final TableProbe probe = new TableProbe();
-
     /** The event that the last batch has not finished, if {@code isInLockedEvent}. */
     private long transactionId;
 
@@ -60,13 +58,19 @@ final class EventBatch {
         return count;
     }
 
-    /** Makes {@link #probe} hold the locations of the first {@code count} items. */
-    void locateEntries(EntryTable table, int count) {
+    /** Returns the locations of the first {@code count} items. */
+    TableProbe locateEntries(EntryTable table, int count) {
+        TableProbe probe = new TableProbe(count);
         for (int index = 0; index < count; index++) {
             int tag = EntryTable.computeTag(targets[index], idHashes[index]);
             probe.setKey(index, targets[index] == NO_TARGET ? null : table, tag);
         }
         probe.locateKeys(count);
+        return probe;
+    }
+
+    ByteReader openChange(byte[] events, int index) {
+        return new ByteReader(events, changeOffsets[index], changeLengths[index]);
     }
 
     private void readChange(ByteReader reader, int index) {

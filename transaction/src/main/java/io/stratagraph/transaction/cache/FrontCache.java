@@ -10,6 +10,7 @@ import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.transaction.read.CachedReads;
+import io.stratagraph.transaction.read.ReadBatcher;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -27,9 +28,12 @@ public final class FrontCache implements AutoCloseable {
     final CacheMetrics metrics;
     final StreamClient streams;
     final CacheFiller filler;
+    final FilterSelector filters;
+    private final FilterLoader filterLoader;
     private final ClusterView view;
     private final List<LaneReader> readers = new CopyOnWriteArrayList<>();
     private final Cancellable timer;
+    private final Cancellable filterTimer;
     private long lastTickTimestamp;
     private boolean isFetchingTimestamp;
 
@@ -40,7 +44,11 @@ public final class FrontCache implements AutoCloseable {
         this.metrics = new CacheMetrics(runtime.getMeterRegistry());
         this.streams =
                 new StreamClient(runtime, view, options, metrics, () -> readers.forEach(LaneReader::signalProgress));
-        this.filler = new CacheFiller(runtime, view, readPolicy, streams, options, metrics);
+        ReadBatcher batcher = new ReadBatcher(runtime, view, readPolicy);
+        this.filler = new CacheFiller(runtime, view, batcher, streams, options, metrics);
+        this.filters = new FilterSelector(options);
+        this.filterLoader = new FilterLoader(runtime, view, batcher, streams, filters, options, metrics);
+        this.filterTimer = loop.scheduleRepeating(FilterSelector.PERIOD_NANOS, filters::endPeriod);
         this.timer = loop.scheduleRepeating(TICK_NANOS, this::tick);
         Gauge.builder("stratagraph.front.cache.bytes", streams, StreamClient::getUsedBytes)
                 .description("Memory that the entries of the front cache use")
@@ -71,6 +79,7 @@ public final class FrontCache implements AutoCloseable {
     public void close() {
         loop.execute(() -> {
             timer.cancel();
+            filterTimer.cancel();
             view.close();
         });
     }
@@ -83,6 +92,7 @@ public final class FrontCache implements AutoCloseable {
     private void tick() {
         boolean hasUnmergedChanges = streams.tick();
         boolean hasWaitingFills = filler.tick();
+        filterLoader.tick();
         if ((hasUnmergedChanges || hasWaitingFills)
                 && streams.getTimestamp() == lastTickTimestamp
                 && !isFetchingTimestamp) {

@@ -4,8 +4,10 @@ import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.transaction.read.ResultColumn;
+import io.stratagraph.transaction.read.VertexMatches;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates the query of one read on cached values, and sets its results. It belongs to one lane. As a predicate, it tells whether a
@@ -14,6 +16,9 @@ import java.util.function.Predicate;
 abstract sealed class KeyLookup implements Predicate<Change> permits RowLookup, ListLookup {
     final int target;
     final NameTable names;
+
+    /** A filter that covers the query, if that reads rows. */
+    final @Nullable ReplicatedFilter filter;
 
     /** False if a name of the query has no token. An entry could have gained it since, so no key may hit. */
     boolean hasAllTokens = true;
@@ -24,15 +29,32 @@ abstract sealed class KeyLookup implements Predicate<Change> permits RowLookup, 
     final ByteWriter output;
     private final ResultColumn<?> results;
 
-    KeyLookup(int target, NameTable names, ResultColumn<?> results, ByteWriter output) {
+    KeyLookup(
+            int target,
+            NameTable names,
+            @Nullable ReplicatedFilter filter,
+            ResultColumn<?> results,
+            ByteWriter output) {
         this.target = target;
         this.names = names;
+        this.filter = filter;
         this.results = results;
         this.output = output;
     }
 
     /** Sets the result at {@code index} to what storage would return for the value from {@code start} to {@code end}, if that suffices. */
     abstract Outcome evaluateValue(PartitionCache partition, byte[] array, int start, int end, int index);
+
+    /** Sets the result at {@code index} to that of a vertex that does not match. */
+    final void rejectVertex(int index) {
+        if (results instanceof VertexMatches matches) {
+            matches.setMatch(index, false);
+        } else {
+            output.truncate(0);
+            output.writeBoolean(false);
+            setEncodedResult(index);
+        }
+    }
 
     /** Passes what {@link #output} holds, in the format of a storage node, to the result at {@code index}. */
     final void setEncodedResult(int index) {

@@ -1,6 +1,7 @@
 package io.stratagraph.transaction.cache;
 
 import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.runtime.EventLoop;
@@ -19,6 +20,8 @@ final class LaneReader implements CachedReads {
     /** A larger read would occupy the lane without yielding, and its keys are mostly cold. */
     private static final int MAX_KEY_COUNT = 2_048;
 
+    private static final int MAX_DIRECT_KEY_COUNT = 2;
+
     /** Bounds the stack of a chain of hits, each of which starts the next read when it completes. */
     private static final int MAX_NESTED_READ_COUNT = 16;
 
@@ -26,7 +29,6 @@ final class LaneReader implements CachedReads {
     private static final int MAX_INLINE_READ_COUNT = 256;
 
     final FrontCache cache;
-    final BatchLookup batch;
     final MissQueue missQueue;
     private final EventLoop loop;
     private final ClusterView view;
@@ -38,6 +40,7 @@ final class LaneReader implements CachedReads {
     private long requestedTimestamp;
     private int readCount;
     private int nestedReadCount;
+    private int testedKeyCount;
 
     /** The counts that the shared counters lack. */
     private int hitCount;
@@ -48,23 +51,23 @@ final class LaneReader implements CachedReads {
         this.cache = cache;
         this.loop = loop;
         this.view = view;
-        this.batch = new BatchLookup(cache.options);
         this.missQueue = new MissQueue(cache, loop);
     }
 
     @Override
     public void read(FrontierRead<?> read) {
-        KeyLookup lookup =
-                read.getIds().size() > MAX_KEY_COUNT || read.getContext().getWorkClass() == WorkClass.BACKGROUND
-                        ? null
-                        : tryCreateLookup(read);
+        KeyLookup lookup = read.getIds().size() > MAX_KEY_COUNT
+                        || read.getContext().getWorkClass() == WorkClass.BACKGROUND
+                        || isCheaperInStorage(read)
+                ? null
+                : tryCreateLookup(read);
         if (lookup == null) {
             read.readAllFromStorage();
             return;
         }
         long timestamp = read.getTimestamp();
         long epoch = view.getEpoch(timestamp);
-        requestSync(Math.max(timestamp, view.getLatestTimestamp()));
+        requestSync(timestamp);
         CachedRead cachedRead = new CachedRead(
                 this, read, new BatchLookup.Query(lookup, read.getIds(), read.getSlots(), epoch, timestamp));
         if (++readCount % MAX_INLINE_READ_COUNT == 0 || nestedReadCount >= MAX_NESTED_READ_COUNT) {
@@ -110,7 +113,9 @@ final class LaneReader implements CachedReads {
     private @Nullable KeyLookup tryCreateLookup(FrontierRead<?> read) {
         NameTable names = cache.streams.getNames();
         if (read.getOperation() instanceof ReadOperation.Vertices rows) {
-            return new RowLookup(rows.query(), names, read.getResults(), resultBuffer);
+            List<PropertyFilter> tests = rows.query().filters();
+            sampleTests(tests, read.getIds().size());
+            return new RowLookup(rows.query(), names, cache.filters.findFilter(tests), read.getResults(), resultBuffer);
         }
         return read.getOperation() instanceof ReadOperation.Adjacency lists
                         && lists.cursor() == null
@@ -120,10 +125,30 @@ final class LaneReader implements CachedReads {
                 : null;
     }
 
-    /** Partitions close the fresh {@code timestamp} while reads take the stable one, so later reads need not wait for a sync. */
-    private void requestSync(long timestamp) {
+    private void sampleTests(List<PropertyFilter> tests, int keyCount) {
+        testedKeyCount += tests.isEmpty() ? 0 : keyCount;
+        if (testedKeyCount >= cache.options.testsPerSample()) {
+            testedKeyCount = 0;
+            cache.loop.execute(() -> cache.filters.addSample(tests));
+        }
+    }
+
+    /** A write reads above the stable timestamp, which takes a sync of all partitions. For a few keys, that costs more than storage. */
+    private boolean isCheaperInStorage(FrontierRead<?> read) {
+        return read.getIds().size() <= MAX_DIRECT_KEY_COUNT
+                && read.getTimestamp() > view.getStableTimestamp()
+                && read.getTimestamp() > cache.streams.getTimestamp();
+    }
+
+    /**
+     * Partitions close the fresh timestamp while reads take the stable one, so later reads need not wait for a sync. The next sync is due
+     * when the reads have used up half of that lead.
+     */
+    private void requestSync(long readTimestamp) {
+        long timestamp = Math.max(readTimestamp, view.getLatestTimestamp());
         long epoch = view.getEpoch(timestamp);
-        if (timestamp > requestedTimestamp || epoch != requestedEpoch) {
+        long dueTimestamp = timestamp - (timestamp - readTimestamp) / 2;
+        if (epoch != requestedEpoch || dueTimestamp > Math.max(requestedTimestamp, cache.streams.getTimestamp())) {
             requestedEpoch = epoch;
             requestedTimestamp = timestamp;
             long stableTimestamp = view.getStableTimestamp();
@@ -136,7 +161,6 @@ final class LaneReader implements CachedReads {
         cache.metrics.misses.increment(missCount);
         hitCount = 0;
         missCount = 0;
-        batch.clearPartitions();
     }
 
     private void resumeReads() {

@@ -43,7 +43,7 @@ final class ListLookup extends KeyLookup {
             IdList vertices,
             ResultColumn<?> results,
             ByteWriter output) {
-        super(ChangeEvents.getTarget(query.direction()), names, results, output);
+        super(ChangeEvents.getTarget(query.direction()), names, null, results, output);
         this.query = query;
         this.options = options;
         this.vertices = vertices;

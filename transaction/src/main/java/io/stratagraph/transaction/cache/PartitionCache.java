@@ -1,5 +1,7 @@
 package io.stratagraph.transaction.cache;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The entries that derive from one uninterrupted change stream: all that the lanes share. Thread-safe; only the cache's loop writes.
  * A new leader, epoch or gap replaces the whole object, so one that a lane still holds stays right for its closed timestamp.
@@ -22,6 +24,8 @@ final class PartitionCache {
 
     /** Indexed by token. */
     private volatile int[] ranks = new int[0];
+
+    private volatile MatchSet[] matchSets = new MatchSet[0];
 
     PartitionCache(long epoch, NameTable names, long capacityBytes) {
         this.epoch = epoch;
@@ -55,6 +59,25 @@ final class PartitionCache {
     int getRank(int label) {
         int[] array = ranks;
         return label < array.length ? array[label] : NO_RANK;
+    }
+
+    @Nullable
+    MatchSet findMatchSet(ReplicatedFilter filter) {
+        for (MatchSet set : matchSets) {
+            if (set.filter.equals(filter)) {
+                return set;
+            }
+        }
+        return null;
+    }
+
+    /** The caller must not modify the array. */
+    MatchSet[] getMatchSets() {
+        return matchSets;
+    }
+
+    void setMatchSets(MatchSet[] newSets) {
+        matchSets = newSets;
     }
 
     void setRanks(int[] newRanks) {

@@ -19,8 +19,13 @@ final class RowLookup extends KeyLookup {
     /** Null returns all properties. */
     private final int @Nullable [] returnedKeys;
 
-    RowLookup(VertexQuery query, NameTable names, ResultColumn<?> results, ByteWriter output) {
-        super(ChangeEvents.ROW, names, results, output);
+    RowLookup(
+            VertexQuery query,
+            NameTable names,
+            @Nullable ReplicatedFilter filter,
+            ResultColumn<?> results,
+            ByteWriter output) {
+        super(ChangeEvents.ROW, names, filter, results, output);
         this.query = query;
         this.matches = results instanceof VertexMatches column ? column : null;
         this.labels = findTokens(query.labels());

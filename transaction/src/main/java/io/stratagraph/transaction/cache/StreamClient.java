@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +58,8 @@ final class StreamClient {
     private long epoch = Long.MIN_VALUE;
 
     /** The highest requested timestamp of {@code epoch}, or 0 before the first. */
-    private long timestamp;
+    private volatile long timestamp;
+
     /** The highest stable timestamp that a lane has reported. New reads are above it. */
     private long stableTimestamp;
 
@@ -96,6 +98,11 @@ final class StreamClient {
                 .sum();
     }
 
+    Collection<Subscription> getSubscriptions() {
+        return subscriptions.values();
+    }
+
+    /** Thread-safe. */
     long getTimestamp() {
         return timestamp;
     }
@@ -138,7 +145,7 @@ final class StreamClient {
         return subscription;
     }
 
-    /** Merges old changes, and repeats failed syncs. Returns whether merging needs a later timestamp. */
+    /** Merges old changes, and repeats the syncs that failed or closed nothing. Returns whether merging needs a later timestamp. */
     boolean tick() {
         if (names.isFull()) {
             List.copyOf(subscriptions.values()).forEach(this::unsubscribe);
@@ -152,7 +159,9 @@ final class StreamClient {
                 continue;
             }
             if (subscription.getOpenCallCount() == 0
-                    && (subscription.isFailing || nowNanos - subscription.lastSendNanos >= IDLE_SYNC_PERIOD_NANOS)) {
+                    && (subscription.isFailing
+                            || subscription.lacksLease()
+                            || nowNanos - subscription.lastSendNanos >= IDLE_SYNC_PERIOD_NANOS)) {
                 enqueueSync(subscription);
             }
             CacheUpdater updater = subscription.findUpdater();

@@ -59,6 +59,11 @@ final class Subscription {
         return oldestLockTimestamp > lockTimestamp;
     }
 
+    /** Returns whether the leader has closed less than it was asked to, as an idle one does until it has renewed its lease. */
+    boolean lacksLease() {
+        return updater != null && updater.cache.getClosedTimestamp() < requestedTimestamp;
+    }
+
     /** Starts a call, which {@link #acceptEvents} or {@link #failCall} ends. */
     StreamMethods.Cursor beginCall() {
         boolean isPipelined = openCallCount++ > 0 && !hasLostEvents;

@@ -1,11 +1,10 @@
 package io.stratagraph.transaction.cache;
 
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Locates a batch of keys in {@link EntryTable}s. A look-up needs two loads from main memory, the second of which depends on the first.
- * Each gets a loop of a few instructions over the whole batch, in which the processor overlaps them. An instance belongs to one thread.
+ * Each gets a loop of a few instructions over the whole batch, in which the processor overlaps them.
  */
 final class TableProbe {
     static final int MAX_KEY_COUNT = 64;
@@ -13,18 +12,26 @@ final class TableProbe {
     private static final int CACHE_LINE_BYTES = 64;
 
     /** After {@link #locateKeys}, the location of each key. */
-    final int[] locations = new int[MAX_KEY_COUNT];
+    final int[] locations;
 
     /** After {@link #locateKeys}, the {@link EntryLog#peekSegment} of each positive location. */
-    final byte[] @Nullable [] segments = new byte[MAX_KEY_COUNT][];
+    final byte[] @Nullable [] segments;
 
-    private final @Nullable EntryTable[] tables = new EntryTable[MAX_KEY_COUNT];
-    private final int[] tags = new int[MAX_KEY_COUNT];
-    private final long[] @Nullable [] indexWords = new long[MAX_KEY_COUNT][];
+    private final @Nullable EntryTable[] tables;
+    private final int[] tags;
+    private final long[] @Nullable [] indexWords;
 
     /** Keeps the compiler from removing the loads. */
     @SuppressWarnings("unused")
     private long checksum;
+
+    TableProbe(int capacity) {
+        locations = new int[capacity];
+        segments = new byte[capacity][];
+        tables = new EntryTable[capacity];
+        tags = new int[capacity];
+        indexWords = new long[capacity][];
+    }
 
     /** A key without a table gets no location. Any other gets one that is no older than this call. */
     void setKey(int key, @Nullable EntryTable table, int tag) {
@@ -61,12 +68,5 @@ final class TableProbe {
             }
         }
         checksum = sum;
-    }
-
-    /** Lets the collector remove the tables and segments that have been discarded. */
-    void clearKeys() {
-        Arrays.fill(tables, null);
-        Arrays.fill(indexWords, null);
-        Arrays.fill(segments, null);
     }
 }

@@ -187,7 +187,7 @@ public final class Snapshot {
     }
 
     /** Reads one page of {@code scan} from the partition at {@code servingIndex}, which is below {@link #getPartitionCount}. */
-    CompletableFuture<ReadResult> readPartition(int servingIndex, ReadOperation scan) {
+    public CompletableFuture<ReadResult> readPartition(int servingIndex, ReadOperation scan) {
         int partition = slots.getServingPartition(servingIndex);
         StratagraphException cancellation = context.getCancellation();
         return cancellation != null

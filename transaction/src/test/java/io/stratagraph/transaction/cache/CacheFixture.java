@@ -35,11 +35,13 @@ final class CacheFixture {
     final NameTable names = new NameTable();
     final PartitionCache cache;
     final CacheUpdater updater;
+    final FilterSelector filters;
     private final CacheOptions options;
     private final ChangeEvents encoder = new ChangeEvents(CacheFixture::encodeName);
 
     CacheFixture(CacheOptions options) {
         this.options = options;
+        this.filters = new FilterSelector(options);
         this.cache = new PartitionCache(0, names, options.capacityBytes());
         StreamMethods.ListLayout layout = new StreamMethods.ListLayout(List.of(new EdgeOrder(LABEL, KEY)), List.of());
         this.updater = new CacheUpdater(cache, layout, options, new EventBatch());
@@ -97,7 +99,10 @@ final class CacheFixture {
     Result<VertexRecord> lookUpRow(ElementId id, VertexQuery query, long timestamp) {
         IdList ids = IdList.convertIds(List.of(id));
         VertexRecords records = ResultColumns.createRecords(ids);
-        Outcome outcome = lookUpKey(new RowLookup(query, names, records, new ByteWriter()), ids, timestamp);
+        Outcome outcome = lookUpKey(
+                new RowLookup(query, names, filters.findFilter(query.filters()), records, new ByteWriter()),
+                ids,
+                timestamp);
         return new Result<>(outcome, records.getFirst());
     }
 
@@ -111,9 +116,16 @@ final class CacheFixture {
     }
 
     private Outcome lookUpKey(KeyLookup lookup, IdList ids, long timestamp) {
-        BatchLookup batch = new BatchLookup(options);
-        batch.lookUpKeys(new BatchLookup.Query(lookup, ids, SLOTS, 0, timestamp), new PartitionCache[] {cache}, 1);
-        return batch.outcomes[0];
+        Outcome[] outcome = {Outcome.HIT};
+        BatchLookup batch = new BatchLookup(
+                new BatchLookup.Query(lookup, ids, SLOTS, 0, timestamp),
+                new PartitionCache[] {cache},
+                options,
+                1,
+                (_, miss, _) -> outcome[0] = miss);
+        batch.addKey(0);
+        batch.finishKeys();
+        return outcome[0];
     }
 
     private static byte[] encodeName(String name) {

@@ -32,7 +32,7 @@ import org.junit.jupiter.api.Test;
 class CacheUpdaterTest {
     private static final long CAPACITY_BYTES = 512 << 10;
     private static final int LIST_LENGTH = 8;
-    private static final CacheOptions OPTIONS = new CacheOptions(CAPACITY_BYTES, 2, LIST_LENGTH, 64, Duration.ZERO);
+    private static final CacheOptions OPTIONS = new CacheOptions(CAPACITY_BYTES, 2, LIST_LENGTH, 64, Duration.ZERO, 1);
     private static final ElementId VERTEX = ElementId.of("v");
     private static final PropertyOrder NEWEST_FIRST = new PropertyOrder(KEY, true);
 
@@ -44,7 +44,7 @@ class CacheUpdaterTest {
 
     @Test
     void appliesBlindWritesInCommitOrderWhateverOrderTheyAreReleasedIn() {
-        fixture = new CacheFixture(new CacheOptions(CAPACITY_BYTES, 2, LIST_LENGTH, 64, Duration.ofMillis(1)));
+        fixture = new CacheFixture(new CacheOptions(CAPACITY_BYTES, 2, LIST_LENGTH, 64, Duration.ofMillis(1), 1));
         fillRow(VERTEX);
         fixture.lock(1, 11, setValue(KEY, 1L));
         fixture.lock(2, 11, setValue(KEY, 2L));

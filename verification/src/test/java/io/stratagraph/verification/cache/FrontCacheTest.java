@@ -66,7 +66,7 @@ class FrontCacheTest {
     private final Simulation simulation = new Simulation(1);
     private final SimulatedCluster cluster = new SimulatedCluster(
             simulation,
-            SimulatedLayout.SMALL.withFrontCache(new CacheOptions(1 << 20, 4, 16, 64, Duration.ofMillis(100))));
+            SimulatedLayout.SMALL.withFrontCache(new CacheOptions(1 << 20, 4, 16, 64, Duration.ofMillis(100), 2)));
     private FrontProcess reader;
     private FrontProcess writer;
     private ElementId vertex;
@@ -218,6 +218,22 @@ class FrontCacheTest {
         simulation.getNetwork().addInterceptor(message -> message.getMethod().id() == StreamMethods.SYNC.id());
 
         assertThat(readFromCache(readValue(vertex))).isEqualTo(0L);
+    }
+
+    @Test
+    void testsARareValueWithoutTheRowsOfTheVerticesThatLackIt() {
+        startCluster();
+        List<ElementId> ids = LongStream.range(0, 20).mapToObj(ElementId::of).toList();
+        ids.forEach(id ->
+                write(transaction -> transaction.addVertex(new VertexRecord(id, "account", Map.of()), false)));
+        setValue(ids.get(0), 7L);
+        for (int count = 0; count < 10; count++) {
+            warmUp(listMatches(List.of(vertex, remote), 7L));
+        }
+        setValue(ids.get(1), 7L);
+
+        assertThat(read(listMatches(ids, 7L))).isEqualTo(ids.subList(0, 2));
+        assertThat(keyReadCount).isEqualTo(2);
     }
 
     @Test
@@ -374,6 +390,14 @@ class FrontCacheTest {
     private static Function<Snapshot, CompletableFuture<Object>> readValue(ElementId id) {
         return snapshot -> snapshot.readVertices(List.of(id), VertexQuery.WHOLE)
                 .thenApply(rows -> rows.getFirst().getValues(KEY).getFirst().value());
+    }
+
+    private static Function<Snapshot, CompletableFuture<Object>> listMatches(List<ElementId> ids, Object value) {
+        VertexQuery query =
+                new VertexQuery(List.of(), List.of(PropertyFilter.of(KEY, Operator.EQ, value)), false, List.of());
+        return snapshot -> snapshot.testVertices(ids, query)
+                .thenApply(matches ->
+                        ids.stream().filter(id -> matches.get(ids.indexOf(id))).toList());
     }
 
     private Function<Snapshot, CompletableFuture<Object>> readPage(AdjacencyQuery query) {

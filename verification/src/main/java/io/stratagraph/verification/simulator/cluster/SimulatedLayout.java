@@ -84,7 +84,7 @@ public record SimulatedLayout(
                 options);
     }
 
-    /** Draws limits at which short lists are truncated, and entries are merged early or removed. */
+    /** Draws limits at which short lists are truncated, entries are merged early or removed, and every test gets a filter. */
     private static CacheOptions drawCacheOptions(RandomGenerator random) {
         int shortListLength = random.nextInt(1, 4);
         return new CacheOptions(
@@ -92,7 +92,8 @@ public record SimulatedLayout(
                 shortListLength,
                 2 * shortListLength + random.nextInt(2, 6),
                 random.nextBoolean() ? 64 : random.nextInt(1, 6),
-                Duration.ofMillis(random.nextBoolean() ? 0 : random.nextInt(300)));
+                Duration.ofMillis(random.nextBoolean() ? 0 : random.nextInt(300)),
+                4 * shortListLength);
     }
 
     /** Returns the zone of the node with {@code number} among those of its role, which is empty if there are no zones. */
