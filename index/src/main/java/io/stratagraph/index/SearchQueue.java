@@ -18,12 +18,15 @@ final class SearchQueue {
 
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
+    /** At most the snapshot of every waiter. Each pull calls {@link #serve}, but only the last one of a round can serve any. */
+    private long minTimestamp = Long.MAX_VALUE;
+
     CompletableFuture<SearchResponse> add(SearchRequest request, long nowNanos) {
         if (waiters.size() >= MAX_SEARCH_COUNT) {
             throw StratagraphException.retryable("maxSearchCount=%d searches are waiting".formatted(MAX_SEARCH_COUNT));
         }
         Waiter waiter = new Waiter(request, nowNanos + TIMEOUT_NANOS, new CompletableFuture<>());
-        waiters.add(waiter);
+        addWaiter(waiter);
         return waiter.response();
     }
 
@@ -34,6 +37,10 @@ final class SearchQueue {
     /** Serves the searches whose snapshot is at most {@code freshTimestamp}, and fails those that have timed out. */
     void serve(
             long freshTimestamp, long nowNanos, Function<SearchRequest, CompletableFuture<SearchResponse>> searcher) {
+        if (isEmpty() || (freshTimestamp < minTimestamp && nowNanos - waiters.element().deadlineNanos() < 0)) {
+            return;
+        }
+        minTimestamp = Long.MAX_VALUE;
         for (int remaining = waiters.size(); remaining > 0; remaining--) {
             Waiter waiter = waiters.remove();
             if (waiter.request().readTimestamp() <= freshTimestamp) {
@@ -48,7 +55,7 @@ final class SearchQueue {
                                 "a partition did not confirm readTimestamp=%d; freshTimestamp=%d"
                                         .formatted(waiter.request().readTimestamp(), freshTimestamp)));
             } else {
-                waiters.add(waiter);
+                addWaiter(waiter);
             }
         }
     }
@@ -57,5 +64,10 @@ final class SearchQueue {
         while (!waiters.isEmpty()) {
             waiters.remove().response().completeExceptionally(error);
         }
+    }
+
+    private void addWaiter(Waiter waiter) {
+        waiters.add(waiter);
+        minTimestamp = Math.min(minTimestamp, waiter.request().readTimestamp());
     }
 }
