@@ -89,7 +89,10 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     /** Returns when a frame that is opened now is due. */
     abstract long computeDueNanos(long previousSendNanos);
 
-    static long addInterval(long startNanos, long intervalNanos) {
+    final long addInterval(long startNanos, long intervalNanos) {
+        if (intervalNanos > 0 && transport.loops.ticks.isActive()) {
+            return transport.loops.ticks.addInterval(startNanos, intervalNanos);
+        }
         long resolutionNanos = Math.clamp(intervalNanos, 1, TIMER_RESOLUTION_NANOS);
         return Math.floorDiv(startNanos + intervalNanos + resolutionNanos / 2, resolutionNanos) * resolutionNanos;
     }

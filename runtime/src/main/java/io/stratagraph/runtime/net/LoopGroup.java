@@ -18,29 +18,36 @@ public final class LoopGroup implements AutoCloseable {
 
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** Ticks begin at this send interval. A commit passes stateful nodes several times, so for them it is longer. */
+    private static final long MIN_STATELESS_TICK_INTERVAL_NANOS = TickSchedule.PERIOD_NANOS;
+
+    private static final long MIN_STATEFUL_TICK_INTERVAL_NANOS = 4 * TickSchedule.PERIOD_NANOS;
+
+    final TickSchedule ticks = new TickSchedule();
+
     private final Executor backgroundExecutor;
-    private final boolean hasControlLoop;
+    private final boolean isStateful;
     private final List<NettyLoop> loops = new CopyOnWriteArrayList<>();
     private volatile int threadCount;
     private long lastCpuNanos;
     private long cpuNanosPerThread;
 
-    /** With {@code hasControlLoop}, the first loop gets few requests. It then always shares the thread of the second. */
-    public LoopGroup(Executor backgroundExecutor, boolean hasControlLoop) {
+    /** The first of a stateful node's several loops gets few requests, and always shares the thread of the second. */
+    public LoopGroup(Executor backgroundExecutor, boolean isStateful) {
         this.backgroundExecutor = backgroundExecutor;
-        this.hasControlLoop = hasControlLoop;
+        this.isStateful = isStateful;
     }
 
     /** All loops must be added before the first is used. {@code uncaughtHandler} receives whatever a task throws. */
     public NettyLoop addLoop(String name, Consumer<Throwable> uncaughtHandler) {
-        loops.add(createSeparateLoop(name, uncaughtHandler));
+        loops.add(new NettyLoop(new LoopThread(name, ticks), backgroundExecutor, uncaughtHandler));
         threadCount = listWorkerLoops().size();
         return loops.getLast();
     }
 
     /** Creates a loop outside the group, which the caller closes. */
     public NettyLoop createSeparateLoop(String name, Consumer<Throwable> uncaughtHandler) {
-        return new NettyLoop(new LoopThread(name), backgroundExecutor, uncaughtHandler);
+        return new NettyLoop(new LoopThread(name, new TickSchedule()), backgroundExecutor, uncaughtHandler);
     }
 
     /** Lets the thread count follow the load. Only the first {@code pinnedLoopCount} loops may have channels of their own. */
@@ -77,6 +84,10 @@ public final class LoopGroup implements AutoCloseable {
         return cpuNanosPerThread;
     }
 
+    void followSendInterval(long intervalNanos) {
+        ticks.setActive(intervalNanos >= (isStateful ? MIN_STATEFUL_TICK_INTERVAL_NANOS : MIN_STATELESS_TICK_INTERVAL_NANOS));
+    }
+
     /** Deals the loops to the threads of the first {@code count} of them. */
     void setThreadCount(int count) {
         threadCount = count;
@@ -88,7 +99,7 @@ public final class LoopGroup implements AutoCloseable {
     }
 
     private List<NettyLoop> listWorkerLoops() {
-        return loops.subList(hasControlLoop ? 1 : 0, loops.size());
+        return loops.subList(isStateful && loops.size() > 1 ? 1 : 0, loops.size());
     }
 
     private final class LoadSampler implements Runnable {

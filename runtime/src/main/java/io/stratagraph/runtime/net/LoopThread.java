@@ -1,5 +1,6 @@
 package io.stratagraph.runtime.net;
 
+import java.util.concurrent.locks.LockSupport;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
 import java.lang.management.ManagementFactory;
@@ -20,9 +21,13 @@ final class LoopThread {
 
     private final EventLoopGroup group;
     private final long threadId;
+    private final TickSchedule ticks;
     private final AtomicBoolean isWakeUpRequested = new AtomicBoolean();
     private final Runnable endIterationTask = this::endIteration;
     private final Runnable wakeUpTask = this::requestEndOfIteration;
+
+    /** A thread without sockets gets its work in batches from the others, so it needs no ticks. */
+    private volatile boolean hasSockets;
 
     /** Between iterations, twice their total time. During one, that minus twice its start time, plus 1, so that one read suffices. */
     private volatile long busyState;
@@ -30,11 +35,19 @@ final class LoopThread {
     // The following fields are confined to the thread.
     private final List<NettyLoop> loops = new ArrayList<>();
     private boolean isEndRequested;
+    private long lastTickNanos = System.nanoTime();
 
-    LoopThread(String name) {
+    LoopThread(String name, TickSchedule ticks) {
+        this.ticks = ticks;
         this.group = NettyTransport.createSingleThreadGroup(name);
         this.netty = (SingleThreadEventLoop) group.next();
         this.threadId = netty.threadProperties().id();
+    }
+
+    /** Returns the Netty loop for a channel. Thread-safe. */
+    SingleThreadEventLoop getNettyLoopForChannel() {
+        hasSockets = true;
+        return netty;
     }
 
     long getCpuNanos() {
@@ -105,7 +118,24 @@ final class LoopThread {
         if (hasTasks()) {
             // An ordinary Netty task runs only after the sockets have been polled again.
             executeIfOpen(wakeUpTask);
+        } else if (hasSockets && ticks.isActive()) {
+            sleepUntilTick();
         }
+    }
+
+    /** Neither sockets, timers nor other threads wake a parked thread. If the next poll finds no work, Netty blocks as usual. */
+    private void sleepUntilTick() {
+        long nowNanos = System.nanoTime();
+        long nextTickNanos = ticks.computeNextTickNanos(nowNanos);
+        if (nextTickNanos - lastTickNanos > TickSchedule.PERIOD_NANOS) {
+            // A tick has passed while the thread worked.
+            lastTickNanos = nextTickNanos - TickSchedule.PERIOD_NANOS;
+        } else {
+            lastTickNanos = nextTickNanos;
+            LockSupport.parkNanos(nextTickNanos - nowNanos);
+        }
+        // With a queued task, Netty polls the sockets without arming its timer.
+        executeIfOpen(() -> {});
     }
 
     private void flushOutput() {

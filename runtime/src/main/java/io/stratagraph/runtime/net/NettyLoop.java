@@ -53,7 +53,7 @@ public final class NettyLoop implements EventLoop, AutoCloseable {
 
     /** Returns the underlying loop, for channels whose handlers call into protocol code. Only for a loop that never moves. */
     public io.netty.channel.EventLoop getNettyLoop() {
-        return ownThread.netty;
+        return ownThread.getNettyLoopForChannel();
     }
 
     @Override

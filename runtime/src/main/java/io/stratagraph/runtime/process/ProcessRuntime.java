@@ -129,7 +129,7 @@ public final class ProcessRuntime implements AutoCloseable {
 
     private NettyRuntime createRuntime(
             String name, @Nullable DataDirectory directory, boolean isStateful, int loopCount) {
-        LoopGroup loops = new LoopGroup(backgroundExecutor, isStateful && loopCount > 1);
+        LoopGroup loops = new LoopGroup(backgroundExecutor, isStateful);
         NodeResources node = new NodeResources(
                 loops,
                 new RpcTransport(security, rpcMetrics, options.maxSendInterval().toNanos(), loops),

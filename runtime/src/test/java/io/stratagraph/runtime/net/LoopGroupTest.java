@@ -30,7 +30,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** Runs real threads, whose number changes thousands of times a second. */
+/** Runs real threads, whose number changes thousands of times a second, as does whether they tick. */
 class LoopGroupTest {
     private static final int LOOP_COUNT = 4;
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -56,6 +56,8 @@ class LoopGroupTest {
                 .toList();
 
         Node() {
+            // Only a thread that may have sockets ticks.
+            assertThat(endpoints.getFirst().loop.getNettyLoop()).isNotNull();
             nodes.add(this);
         }
     }
@@ -138,6 +140,7 @@ class LoopGroupTest {
         while (!all.isDone() && failures.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
             for (Node node : nodes) {
                 node.group.setThreadCount(1 + random.nextInt(LOOP_COUNT));
+                node.group.ticks.setActive(random.nextInt(4) == 0);
             }
             LockSupport.parkNanos(200_000);
         }
