@@ -1,5 +1,7 @@
 package io.stratagraph.bench.check;
 
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 import static io.stratagraph.bench.check.PropertyModel.INITIAL_VALUE;
 import static io.stratagraph.bench.traffic.Queries.FOUR_HOP_NEIGHBOR_LIMIT;
 import static io.stratagraph.bench.traffic.Queries.FOUR_HOP_RESULT_LIMIT;
@@ -25,6 +27,20 @@ final class TraversalChecker {
 
     /** The inclusive bounds of a count. */
     record Bounds(int min, int max) {}
+
+    /** Four-hop results whose paths were all found. The set never changes. */
+    private record ConfirmedResults(int account, Visibility visibility, IntSet vertices) {
+        /** Links are never removed, so a path stays possible under a later horizon and in a wider window. */
+        boolean appliesTo(int otherAccount, Visibility other) {
+            return account == otherAccount
+                    && visibility.writeHorizon() <= other.writeHorizon()
+                    && visibility.linkedSinceMillis() >= other.linkedSinceMillis();
+        }
+    }
+
+    /** By the low bits of the account. The frequent accounts have the most links, and so the most expensive searches. */
+    private final AtomicReferenceArray<@Nullable ConfirmedResults> confirmedResults =
+            new AtomicReferenceArray<>(1 << 14);
 
     private final Dataset dataset;
     private final WriteLog writes;
@@ -158,12 +174,23 @@ final class TraversalChecker {
                 }
             });
         }
+        int slot = Math.floorMod(account, confirmedResults.length());
+        ConfirmedResults earlier = confirmedResults.get(slot);
+        IntSet confirmed = earlier != null && earlier.appliesTo(account, visibility) ? earlier.vertices : IntSet.of();
+        if (confirmed.containsAll(returned)) {
+            return true;
+        }
         FourHopPathSearch search = new FourHopPathSearch(links, account, visibility, maxLookupCount);
         returned.forEach(vertex -> {
-            if (!links.isPossibleAccount(vertex, visibility) || (!search.findPath(vertex) && !search.isExhausted())) {
+            if (!confirmed.contains(vertex)
+                    && (!links.isPossibleAccount(vertex, visibility)
+                            || (!search.findPath(vertex) && !search.isExhausted()))) {
                 throw Answers.createVertexError(dataset, vertex, "is not an account within four hops");
             }
         });
+        if (!search.isExhausted()) {
+            confirmedResults.set(slot, new ConfirmedResults(account, visibility, returned));
+        }
         return !search.isExhausted();
     }
 

@@ -1,5 +1,7 @@
 package io.stratagraph.bench.check;
 
+import java.util.stream.LongStream;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
@@ -194,6 +196,33 @@ class AnswerCheckerTest {
                     .contains(Operation.ONE_HOP, Operation.TWO_HOP_COUNT, Operation.FOUR_HOP);
             assertThat(runFinalChecks(request -> shiftBounds(request, 0, sign * 5_000L, sign * 0.02)))
                     .containsExactly(Operation.TWO_HOP_COUNT, Operation.NEWEST_PAYMENTS);
+        }
+    }
+
+    @Test
+    void detectsWrongFourHopResultsAfterRightOnesOfTheSameAccount() {
+        AnswerChecker checker = new AnswerChecker(generated, outcomes, 0);
+        Request request = LongStream.range(0, SCHEDULE.operationCount())
+                .mapToObj(sampler::getRequest)
+                .filter(candidate -> candidate.operation() == Operation.FOUR_HOP
+                        && executeRequest(candidate).size() > 1)
+                .findFirst()
+                .orElseThrow();
+        List<?> results = executeRequest(request);
+        long micros = SCHEDULE.getSendMicros(0) - 1_000_000;
+        checker.checkDuringRun(request, results, micros, micros);
+        List<Object> withCard = new ArrayList<>(results);
+        if (withCard.size() == Queries.FOUR_HOP_RESULT_LIMIT) {
+            withCard.removeLast();
+        }
+        withCard.add(graph.traversal().V().hasLabel("card").id().next());
+
+        assertThatThrownBy(() -> checker.checkDuringRun(request, withCard, micros, micros))
+                .hasMessageContaining("is not an account within four hops");
+        if (dataset.getSpec().mix() == Mix.WINDOWED) {
+            Request inEmptyWindow = shiftBounds(request, Duration.ofDays(10_000).toMillis(), 0, 0);
+            assertThatThrownBy(() -> checker.checkDuringRun(inEmptyWindow, results, micros, micros))
+                    .hasMessageContaining("is not an account within four hops");
         }
     }
 
