@@ -16,7 +16,7 @@ public final class LoopGroup implements AutoCloseable {
     /** Fewer socket loops mean fewer hand-overs, since the frames of one poll reach each other loop together. */
     private static final int LOOPS_PER_SOCKET_LOOP = 4;
 
-    private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
     /** Ticks begin at this send interval. A commit passes stateful nodes several times, so for them it is longer. */
     private static final long MIN_STATELESS_TICK_INTERVAL_NANOS = TickSchedule.PERIOD_NANOS;

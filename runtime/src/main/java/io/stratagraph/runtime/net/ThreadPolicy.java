@@ -10,15 +10,17 @@ final class ThreadPolicy {
     /** The threads double above this utilization of the busiest one. */
     static final double GROW_UTILIZATION = 0.7;
 
-    /** A thread is removed if the two busiest together stay below this for {@link #SHRINK_WINDOW_COUNT} windows. */
+    /** A thread is removed if the two busiest together average less than this over {@link #SHRINK_WINDOW_COUNT} windows. */
     static final double SHRINK_UTILIZATION = 0.55;
 
-    static final int SHRINK_WINDOW_COUNT = 40;
+    /** A burst that finds too few threads causes a backlog, so they are removed slowly. */
+    static final int SHRINK_WINDOW_COUNT = 400;
 
     private final int minThreadCount;
     private final int maxThreadCount;
     private int threadCount;
-    private int lowLoadWindowCount;
+    private int windowCount;
+    private double pairUtilizationSum;
 
     /** Smoothed, so that one pause of the collector adds no thread. */
     private double maxUtilization;
@@ -37,14 +39,18 @@ final class ThreadPolicy {
     void recordWindow(double... utilizations) {
         double[] sorted = Arrays.stream(utilizations).sorted().toArray();
         maxUtilization += (sorted[sorted.length - 1] - maxUtilization) / 2;
-        boolean isLoadLow = sorted[sorted.length - 1] + sorted[sorted.length - 2] < SHRINK_UTILIZATION;
-        lowLoadWindowCount = isLoadLow ? lowLoadWindowCount + 1 : 0;
+        pairUtilizationSum += sorted[sorted.length - 1] + sorted[sorted.length - 2];
+        windowCount++;
         if (maxUtilization > GROW_UTILIZATION) {
-            threadCount = Math.min(maxThreadCount, 2 * threadCount);
-            lowLoadWindowCount = 0;
-        } else if (lowLoadWindowCount >= SHRINK_WINDOW_COUNT) {
-            threadCount = Math.max(minThreadCount, threadCount - 1);
-            lowLoadWindowCount = 0;
+            setThreadCount(2 * threadCount);
+        } else if (windowCount == SHRINK_WINDOW_COUNT) {
+            setThreadCount(pairUtilizationSum / windowCount < SHRINK_UTILIZATION ? threadCount - 1 : threadCount);
         }
+    }
+
+    private void setThreadCount(int count) {
+        threadCount = Math.clamp(count, minThreadCount, maxThreadCount);
+        windowCount = 0;
+        pairUtilizationSum = 0;
     }
 }

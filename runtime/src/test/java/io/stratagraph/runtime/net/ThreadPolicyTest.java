@@ -27,7 +27,8 @@ class ThreadPolicyTest {
     void removesThreadsOneAtATimeAfterLastingLightLoad() {
         recordWindows(3, 1, 0, 0);
 
-        recordWindows(ThreadPolicy.SHRINK_WINDOW_COUNT - 1, 0.2, 0.2, 0.2);
+        recordWindows(ThreadPolicy.SHRINK_WINDOW_COUNT - 2, 0.2, 0.2, 0.2);
+        recordWindows(1, 0.9, 0.9, 0.9);
         assertThat(policy.getThreadCount()).isEqualTo(3);
         recordWindows(1, 0.2, 0.2, 0.2);
         assertThat(policy.getThreadCount()).isEqualTo(2);
