@@ -37,7 +37,9 @@ final class SearchQueue {
     /** Serves the searches whose snapshot is at most {@code freshTimestamp}, and fails those that have timed out. */
     void serve(
             long freshTimestamp, long nowNanos, Function<SearchRequest, CompletableFuture<SearchResponse>> searcher) {
-        if (isEmpty() || (freshTimestamp < minTimestamp && nowNanos - waiters.element().deadlineNanos() < 0)) {
+        if (isEmpty()
+                || (freshTimestamp < minTimestamp
+                        && nowNanos - waiters.element().deadlineNanos() < 0)) {
             return;
         }
         minTimestamp = Long.MAX_VALUE;

@@ -1,7 +1,5 @@
 package io.stratagraph.bench.check;
 
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import org.jspecify.annotations.Nullable;
 import static io.stratagraph.bench.check.PropertyModel.INITIAL_VALUE;
 import static io.stratagraph.bench.traffic.Queries.FOUR_HOP_NEIGHBOR_LIMIT;
 import static io.stratagraph.bench.traffic.Queries.FOUR_HOP_RESULT_LIMIT;
@@ -18,7 +16,9 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.apache.tinkerpop.gremlin.structure.T;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the traversals over links. A {@code limit} without an order may pass any subset of the right size. */
 final class TraversalChecker {

@@ -85,7 +85,8 @@ public final class LoopGroup implements AutoCloseable {
     }
 
     void followSendInterval(long intervalNanos) {
-        ticks.setActive(intervalNanos >= (isStateful ? MIN_STATEFUL_TICK_INTERVAL_NANOS : MIN_STATELESS_TICK_INTERVAL_NANOS));
+        ticks.setActive(
+                intervalNanos >= (isStateful ? MIN_STATEFUL_TICK_INTERVAL_NANOS : MIN_STATELESS_TICK_INTERVAL_NANOS));
     }
 
     /** Deals the loops to the threads of the first {@code count} of them. */

@@ -1,6 +1,5 @@
 package io.stratagraph.runtime.net;
 
-import java.util.concurrent.locks.LockSupport;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
 import java.lang.management.ManagementFactory;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * A Netty thread that runs any number of {@link NettyLoop}s. After Netty has read the ready sockets and run the due timers, {@link

@@ -32,6 +32,7 @@ final class TickSchedule {
 
     /** Returns the later tick that is nearest to {@code intervalNanos} after the last tick before {@code startNanos}. */
     long addInterval(long startNanos, long intervalNanos) {
-        return computeNextTickNanos(startNanos + Math.max(0, intervalNanos - PERIOD_NANOS / 2) / PERIOD_NANOS * PERIOD_NANOS);
+        return computeNextTickNanos(
+                startNanos + Math.max(0, intervalNanos - PERIOD_NANOS / 2) / PERIOD_NANOS * PERIOD_NANOS);
     }
 }
