@@ -219,6 +219,20 @@ public final class IdList extends AbstractList<ElementId> implements RandomAcces
         size += end - start;
     }
 
+    /** Returns the ids in [{@code start}, {@code end}), which must not be removed from this list. The result must not be changed. */
+    public IdList selectRange(int start, int end) {
+        IdList range = new IdList(start == 0 ? 0 : end - start);
+        if (start > 0) {
+            range.addIds(this, start, end);
+            return range;
+        }
+        range.bits = bits;
+        range.spans = spans;
+        range.size = Objects.checkIndex(end, size + 1);
+        range.shareText(text, textSize);
+        return range;
+    }
+
     /** Removes the ids from index {@code newSize} on. */
     public void truncate(int newSize) {
         Objects.checkIndex(newSize, size + 1);
@@ -231,6 +245,11 @@ public final class IdList extends AbstractList<ElementId> implements RandomAcces
     /** Returns the heap size of the arrays. */
     public long estimateBytes() {
         return (spans == null ? Long.BYTES : 2L * Long.BYTES) * bits.length + text.length;
+    }
+
+    /** Returns the integer, or the hash of the string. */
+    long getBits(int index) {
+        return bits[index];
     }
 
     private boolean equalsString(int index, byte[] bytes, int offset, int length) {

@@ -3,6 +3,7 @@ package io.stratagraph.model;
 /** A set of ids in primitive arrays, which numbers its members in the order of their addition. Not thread-safe. */
 public final class IdSet {
     private static final int MIN_TABLE_SIZE = 16;
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private final IdList members;
 
@@ -22,7 +23,7 @@ public final class IdSet {
     /** Adds the id at {@code index} of {@code ids} unless it is a member, and returns its index in {@link #getMembers}. */
     public int addId(IdList ids, int index) {
         int mask = table.length - 1;
-        int position = (int) ids.getHash(index) & mask;
+        int position = getPosition(ids.getBits(index));
         for (; table[position] != 0; position = (position + 1) & mask) {
             if (members.equalsId(table[position] - 1, ids, index)) {
                 return table[position] - 1;
@@ -35,7 +36,7 @@ public final class IdSet {
     /** Returns whether {@code id} was absent. */
     public boolean add(ElementId id) {
         int mask = table.length - 1;
-        int position = (int) id.getHash() & mask;
+        int position = getPosition(id.bits);
         for (; table[position] != 0; position = (position + 1) & mask) {
             if (members.equalsId(table[position] - 1, id)) {
                 return false;
@@ -44,6 +45,12 @@ public final class IdSet {
         members.add(id);
         registerLastMember(position);
         return true;
+    }
+
+    /** Fibonacci hashing spreads consecutive integers more evenly than a random hash would, and takes one multiplication. */
+    private int getPosition(long bits) {
+        return (int)
+                (((bits ^ (bits >>> Integer.SIZE)) * HASH_MULTIPLIER) >>> Long.numberOfLeadingZeros(table.length - 1L));
     }
 
     private int registerLastMember(int position) {
@@ -58,7 +65,7 @@ public final class IdSet {
         table = new int[2 * table.length];
         int mask = table.length - 1;
         for (int index = 0; index < members.size(); index++) {
-            int position = (int) members.getHash(index) & mask;
+            int position = getPosition(members.getBits(index));
             while (table[position] != 0) {
                 position = (position + 1) & mask;
             }

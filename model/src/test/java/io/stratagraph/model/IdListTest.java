@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
@@ -94,7 +96,12 @@ class IdListTest {
         IdList ids = IdList.convertIds(createIds(random, random.nextInt(300)));
         IdSet set = new IdSet(random.nextInt(20));
         List<ElementId> expected = new ArrayList<>();
+        IdentityHashMap<IdList, List<ElementId>> ranges = new IdentityHashMap<>();
         for (int index = 0; index < ids.size(); index++) {
+            int start = random.nextBoolean() ? 0 : expected.size() / 2;
+            ranges.put(
+                    set.getMembers().selectRange(start, expected.size()),
+                    List.copyOf(expected.subList(start, expected.size())));
             ElementId id = ids.get(index);
             boolean isNew = !expected.contains(id) && expected.add(id);
             if (random.nextBoolean()) {
@@ -104,6 +111,7 @@ class IdListTest {
             }
         }
         assertThat(set.getMembers()).isEqualTo(expected);
+        ranges.forEach((range, members) -> assertThat(range).isEqualTo(members));
     }
 
     /** Includes integers that equal the hash of a string, and strings that are empty or long. */

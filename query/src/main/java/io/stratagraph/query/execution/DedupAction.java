@@ -65,15 +65,23 @@ final class DedupAction implements RowOperator.Action {
         IdSet seenIds = getSeenKeys().getIds(ids.size());
         IdList members = seenIds.getMembers();
         long startBytes = members.estimateBytes();
-        int[] newRows = new int[ids.size()];
-        int newCount = 0;
-        for (int index = 0; index < newRows.length; index++) {
-            int memberCount = members.size();
-            newRows[newCount] = index;
-            newCount += seenIds.addId(ids, index) == memberCount ? 1 : 0;
+        int startCount = members.size();
+        // Rows that are nothing but ids need no copy: the new members are the output.
+        int[] newRows = (rows.hasOnlyValues() && rows.findBareIds() != null) ? null : new int[ids.size()];
+        for (int index = 0; index < ids.size(); index++) {
+            if (newRows != null) {
+                newRows[members.size() - startCount] = index;
+            }
+            seenIds.addId(ids, index);
         }
+        int newCount = members.size() - startCount;
         owner.changeMemory(members.estimateBytes() - startBytes + (long) newCount * KEY_OVERHEAD_BYTES);
-        return newCount == newRows.length ? rows : rows.selectRows(newRows, newCount);
+        if (newCount == ids.size()) {
+            return rows;
+        }
+        return newRows == null
+                ? TraverserBatch.ofIds(members.selectRange(startCount, members.size()))
+                : rows.selectRows(newRows, newCount);
     }
 
     private SeenKeys getSeenKeys() {

@@ -19,6 +19,7 @@ import io.stratagraph.query.plan.value.Values;
 import io.stratagraph.query.plan.value.VertexValue;
 import io.stratagraph.transaction.GraphReader;
 import io.stratagraph.transaction.read.Page;
+import io.stratagraph.transaction.read.VertexMatches;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -73,6 +74,12 @@ final class ElementSteps {
         if (!keys.needsRecord()) {
             return context.emitAfter(
                     GraphView.readDistinct(ids, distinctIds -> reader.testVertices(distinctIds, query)), matches -> {
+                        if (allIds != null && matches instanceof VertexMatches column) {
+                            int[] rows = column.listMatches();
+                            return rows.length == candidates.size()
+                                    ? candidates
+                                    : candidates.selectRows(rows, rows.length);
+                        }
                         if (allIds != null) {
                             return candidates.retainRows(matches::get);
                         }

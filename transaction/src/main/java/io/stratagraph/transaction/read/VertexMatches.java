@@ -14,6 +14,20 @@ public final class VertexMatches extends ResultColumn<Boolean> {
         matches[index] = isMatch;
     }
 
+    /** Returns the indexes of the vertices that match, in order. */
+    public int[] listMatches() {
+        int matchCount = 0;
+        for (boolean isMatch : matches) {
+            matchCount += isMatch ? 1 : 0;
+        }
+        int[] indexes = new int[matchCount];
+        for (int index = 0, count = 0; count < matchCount; index++) {
+            indexes[count] = index;
+            count += matches[index] ? 1 : 0;
+        }
+        return indexes;
+    }
+
     @Override
     public void readValue(int index, ByteReader reader) {
         matches[index] = reader.readBoolean();
