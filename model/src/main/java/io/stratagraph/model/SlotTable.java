@@ -171,7 +171,7 @@ public final class SlotTable {
 
     /** Returns false also for an id that only a later table has. */
     public boolean isDeleted(int partition) {
-        return partition >= 0 && partition < nextPartitionId && findEntry(partition) == null;
+        return !isDense() && partition >= 0 && partition < nextPartitionId && findEntry(partition) == null;
     }
 
     public SlotRange getRange(int partition) {

@@ -108,6 +108,10 @@ public final class PartitionRoute {
                 best = replica;
                 bestRank = rank;
             }
+            if (rank < (policy == ReadPolicy.ZONE ? 1 : 2)) {
+                // Only the leader has such a rank, so the state of the other replicas need not be loaded.
+                break;
+            }
         }
         return best == null ? null : best.monitor;
     }

@@ -5,6 +5,7 @@ import io.stratagraph.model.IdList;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.graph.ClaimKey;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the reads of one {@link ReadBatch} at a time. Not thread-safe. */
 public final class ReadBatchEncoder {
@@ -22,10 +23,26 @@ public final class ReadBatchEncoder {
     private int templateCount;
     private int readCount;
 
+    /** Those of the previous read, if {@code readCount > 0}. Most reads repeat them, and then load none of the arrays above. */
+    private long lastTimestamp;
+
+    private byte @Nullable [] lastTemplate;
+
     /** Starts a read. {@code keyCount} calls of {@link #writeKey} must follow. */
+    @SuppressWarnings("ReferenceEquality") // An equal template in another array is found by the search.
     public void writeRead(long readTimestamp, byte[] template, int keyCount) {
-        writeTimestamp(readTimestamp);
-        writeTemplate(template);
+        if (readCount > 0 && readTimestamp == lastTimestamp) {
+            writer.writeVarInt(1);
+        } else {
+            writeTimestamp(readTimestamp);
+        }
+        if (template == lastTemplate) {
+            writer.writeVarInt(1);
+        } else {
+            writeTemplate(template);
+        }
+        lastTimestamp = readTimestamp;
+        lastTemplate = template;
         writer.writeVarInt(keyCount);
         readCount++;
     }
@@ -55,6 +72,7 @@ public final class ReadBatchEncoder {
         timestampCount = 0;
         templateCount = 0;
         readCount = 0;
+        lastTemplate = null;
         return reads;
     }
 
