@@ -40,8 +40,8 @@ public record PropertyFilter(String key, List<ValuePredicate> predicates) {
     }
 
     public boolean testValue(Object value) {
-        for (ValuePredicate predicate : predicates) {
-            if (!predicate.test(value)) {
+        for (int index = 0; index < predicates.size(); index++) {
+            if (!predicates.get(index).test(value)) {
                 return false;
             }
         }

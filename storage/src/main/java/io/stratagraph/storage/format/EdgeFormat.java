@@ -135,13 +135,19 @@ public final class EdgeFormat {
     /** Returns the property {@code name} in the stored {@code value} of an edge, or null. */
     @Nullable
     public Object findProperty(byte[] value, String name) {
+        int offset = findPropertyOffset(value, name);
+        return offset < 0 ? null : ValueCodec.INSTANCE.decode(new ByteReader(value, offset, value.length - offset));
+    }
+
+    /** Returns where the {@link ValueCodec} form of the property {@code name} starts in a stored {@code value}, or -1. */
+    public int findPropertyOffset(byte[] value, String name) {
         for (ByteReader values = new ByteReader(value); values.hasRemaining(); ) {
             if (names.read(values).equals(name)) {
-                return ValueCodec.INSTANCE.decode(values);
+                return values.getPosition();
             }
             ValueCodec.skipValue(values);
         }
-        return null;
+        return -1;
     }
 
     /** Returns the property {@code name} of an edge, whether or not it is the order property, or null. */

@@ -7,6 +7,7 @@ import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.query.AdjacencyPage;
 import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.EncodedFilter;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.ValuePredicate;
@@ -43,6 +44,7 @@ final class AdjacencyScan {
     private static final int VALUE_BYTES_PER_ENTRY = 256;
 
     private final AdjacencyQuery query;
+    private final EncodedFilter[] filters;
     private final EdgeFormat format;
     private final AdjacencySnapshot snapshot;
     private final AdjacencyCursor start;
@@ -69,6 +71,7 @@ final class AdjacencyScan {
             int budget,
             ByteWriter output) {
         this.query = query;
+        this.filters = EncodedFilter.compileFilters(query.filters());
         this.format = format;
         this.snapshot = snapshot;
         this.start = start;
@@ -355,9 +358,16 @@ final class AdjacencyScan {
     }
 
     private boolean passesFilters(@Nullable Object orderValue, byte[] value) {
-        for (PropertyFilter filter : query.filters()) {
-            Object property = findProperty(filter.key(), orderValue, value);
-            if (property == null || !filter.testValue(property)) {
+        for (int index = 0; index < filters.length; index++) {
+            PropertyFilter filter = query.filters().get(index);
+            if (filter.key().equals(orderProperty)) {
+                if (orderValue == null || !filter.testValue(orderValue)) {
+                    return false;
+                }
+                continue;
+            }
+            int offset = format.findPropertyOffset(value, filter.key());
+            if (offset < 0 || !filters[index].testValue(value, offset)) {
                 return false;
             }
         }

@@ -1,24 +1,23 @@
 package io.stratagraph.storage.graph;
 
-import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.EncodedFilter;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.runtime.cache.Slice;
 import io.stratagraph.storage.format.NameDictionary;
 import io.stratagraph.storage.format.VertexRow;
-import java.util.List;
 
 /** Evaluates the labels and filters of a {@link VertexQuery} on stored rows, decoding only the filtered values. */
 final class VertexMatcher {
     private final byte[][] labels;
-    private final List<PropertyFilter> filters;
+    private final EncodedFilter[] filters;
     private final byte[][] filterKeys;
 
     VertexMatcher(VertexQuery query, NameDictionary names) {
         labels = names.encodeAll(query.labels());
-        filters = query.filters();
-        filterKeys = new byte[filters.size()][];
+        filters = EncodedFilter.compileFilters(query.filters());
+        filterKeys = new byte[filters.length][];
         for (int index = 0; index < filterKeys.length; index++) {
-            filterKeys[index] = names.encode(filters.get(index).key());
+            filterKeys[index] = names.encode(query.filters().get(index).key());
         }
     }
 
@@ -30,7 +29,8 @@ final class VertexMatcher {
         for (int index = 0; index < filterKeys.length; index++) {
             VertexRow fields = VertexRow.open(row);
             if (!fields.findField(filterKeys[index])
-                    || !filters.get(index).testEncodedValues(fields.newValuesReader())) {
+                    || !filters[index].testValues(
+                            row.array(), fields.newValuesReader().getPosition())) {
                 return false;
             }
         }

@@ -64,10 +64,15 @@ final class CachedEdge {
     }
 
     static @Nullable Object findProperty(byte[] array, int edge, int key) {
-        int field = key == NameTable.NO_TOKEN
+        int field = findField(array, edge, key);
+        return field == Fields.NOT_FOUND ? null : ValueCodec.INSTANCE.decode(Fields.openContent(array, field));
+    }
+
+    /** Returns the field of the property with {@code key}, or {@link Fields#NOT_FOUND}. */
+    static int findField(byte[] array, int edge, int key) {
+        return key == NameTable.NO_TOKEN
                 ? Fields.NOT_FOUND
                 : Fields.findField(array, getPropertiesOffset(array, edge), Fields.getEnd(array, edge), key);
-        return field == Fields.NOT_FOUND ? null : ValueCodec.INSTANCE.decode(Fields.openContent(array, field));
     }
 
     /** Compares two edges of one label as their keys in storage do: by the type and the value of {@code orderKey}, and then by ids. */

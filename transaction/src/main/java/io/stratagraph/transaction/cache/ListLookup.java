@@ -6,6 +6,7 @@ import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.EdgeRanges;
+import io.stratagraph.model.query.EncodedFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.protocol.stream.ChangeEvents;
 import io.stratagraph.transaction.read.ResultColumn;
@@ -28,6 +29,7 @@ final class ListLookup extends KeyLookup {
     private final IdList vertices;
     private final int[] labels;
     private final int[] filterKeys;
+    private final EncodedFilter[] filters;
     private final int sortKey;
     private final byte @Nullable [] neighbor;
     private final boolean selectsAllEdges;
@@ -49,6 +51,7 @@ final class ListLookup extends KeyLookup {
         this.vertices = vertices;
         this.labels = findTokens(query.labels());
         this.filterKeys = findKeyTokens(query.filters());
+        this.filters = EncodedFilter.compileFilters(query.filters());
         this.sortKey = query.order() == null
                 ? NameTable.NO_TOKEN
                 : findToken(query.order().key());
@@ -156,8 +159,8 @@ final class ListLookup extends KeyLookup {
 
     private int findFailedFilter(byte[] array, int edge) {
         for (int index = 0; index < filterKeys.length; index++) {
-            Object value = CachedEdge.findProperty(array, edge, filterKeys[index]);
-            if (value == null || !query.filters().get(index).testValue(value)) {
+            int field = CachedEdge.findField(array, edge, filterKeys[index]);
+            if (field == Fields.NOT_FOUND || !filters[index].testValue(array, field + Fields.HEADER_BYTES)) {
                 return index;
             }
         }

@@ -1,7 +1,7 @@
 package io.stratagraph.transaction.cache;
 
-import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.query.EncodedFilter;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.protocol.stream.ChangeEvents;
 import io.stratagraph.transaction.read.ResultColumn;
@@ -15,6 +15,7 @@ final class RowLookup extends KeyLookup {
     private final @Nullable VertexMatches matches;
     private final int[] labels;
     private final int[] filterKeys;
+    private final EncodedFilter[] filters;
 
     /** Null returns all properties. */
     private final int @Nullable [] returnedKeys;
@@ -30,6 +31,7 @@ final class RowLookup extends KeyLookup {
         this.matches = results instanceof VertexMatches column ? column : null;
         this.labels = findTokens(query.labels());
         this.filterKeys = findKeyTokens(query.filters());
+        this.filters = EncodedFilter.compileFilters(query.filters());
         List<String> keys = query.returnsRecord() ? query.propertyKeys() : List.of();
         this.returnedKeys = keys == null ? null : findTokens(keys);
     }
@@ -64,11 +66,7 @@ final class RowLookup extends KeyLookup {
         }
         for (int index = 0; index < filterKeys.length; index++) {
             int field = Fields.findField(array, start + CachedRow.LABEL_BYTES, end, filterKeys[index]);
-            if (field == Fields.NOT_FOUND) {
-                return false;
-            }
-            ByteReader values = Fields.openContent(array, field);
-            if (!query.filters().get(index).testEncodedValues(values)) {
+            if (field == Fields.NOT_FOUND || !filters[index].testValues(array, field + Fields.HEADER_BYTES)) {
                 return false;
             }
         }

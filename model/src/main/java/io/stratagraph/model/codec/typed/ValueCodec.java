@@ -34,11 +34,11 @@ public final class ValueCodec implements Codec<Object> {
     public static final ValueCodec INSTANCE = new ValueCodec();
     public static final int MAX_NESTING_DEPTH = 64;
 
-    private static final int FALSE = 0;
-    private static final int TRUE = 1;
-    private static final int INT = 2;
-    private static final int LONG = 3;
-    private static final int DOUBLE = 4;
+    public static final int FALSE = 0;
+    public static final int TRUE = 1;
+    public static final int INT = 2;
+    public static final int LONG = 3;
+    public static final int DOUBLE = 4;
     private static final int STRING = 5;
     private static final int BYTE = 6;
     private static final int SHORT = 7;
@@ -47,7 +47,7 @@ public final class ValueCodec implements Codec<Object> {
     private static final int BIG_DECIMAL = 10;
     private static final int CHARACTER = 11;
     private static final int UUID_VALUE = 12;
-    private static final int DATE_TIME = 13;
+    public static final int DATE_TIME = 13;
     private static final int DATE = 14;
     private static final int DURATION = 15;
     private static final int BINARY = 16;
