@@ -6,10 +6,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import javax.management.JMException;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +52,7 @@ public final class WarmUp {
     private final NodeRole role;
     private final Duration maxDuration;
     private final boolean hasFrontCache;
+    private final Callable<Long> compilerTaskCounter;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private volatile boolean isCancelled;
     private volatile @Nullable String problem;
@@ -63,6 +64,11 @@ public final class WarmUp {
 
     /** With {@code hasFrontCache}, the private cluster has one too, so that its code is compiled. */
     public WarmUp(NodeRole role, Duration maxDuration, boolean hasFrontCache) {
+        this(role, maxDuration, hasFrontCache, JitCompiler::countTasks);
+    }
+
+    WarmUp(NodeRole role, Duration maxDuration, boolean hasFrontCache, Callable<Long> compilerTaskCounter) {
+        this.compilerTaskCounter = compilerTaskCounter;
         this.hasFrontCache = hasFrontCache;
         this.role = role;
         this.maxDuration = maxDuration;
@@ -162,7 +168,7 @@ public final class WarmUp {
                     scanCount++;
                     cluster.scanGraph();
                 }
-                long taskCount = JitCompiler.countTasks();
+                long taskCount = compilerTaskCounter.call();
                 client.setThrottled(taskCount >= BACKLOG_TASK_COUNT);
                 idleCount += taskCount == 0 && requestCount >= MIN_REQUEST_COUNT ? 1 : 0;
             }
@@ -173,11 +179,11 @@ public final class WarmUp {
     }
 
     /** If clients have ended the sample requests, the node is as slow as before until their requests have been compiled. */
-    private void waitForCompilers(long deadlineNanos) throws InterruptedException, JMException {
+    private void waitForCompilers(long deadlineNanos) throws Exception {
         int idleCount = 0;
         while (idleCount < IDLE_SAMPLE_COUNT && !isCancelled && hasClients() && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(POLL_INTERVAL);
-            idleCount += JitCompiler.countTasks() == 0 ? 1 : 0;
+            idleCount += compilerTaskCounter.call() == 0 ? 1 : 0;
         }
     }
 

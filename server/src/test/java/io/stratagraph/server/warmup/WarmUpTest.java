@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,11 +35,17 @@ class WarmUpTest {
     }
 
     @Test
-    void endsOnceClientsLoadTheNode() {
-        WarmUp warmUp = new WarmUp(NodeRole.STORAGE, Duration.ofMinutes(5));
+    void endsOnceClientsLoadTheNodeAndTheirRequestsAreCompiled() {
+        AtomicLong taskCount = new AtomicLong(3);
+        WarmUp warmUp = new WarmUp(
+                NodeRole.STORAGE,
+                Duration.ofMinutes(5),
+                false,
+                () -> taskCount.updateAndGet(count -> Math.max(0, count - 1)));
         CompletableFuture<Void> completion = warmUp.start(directory, () -> 5_000);
 
         assertThat(completion).succeedsWithin(Duration.ofSeconds(15));
+        assertThat(taskCount).hasValue(0);
         assertThat(directory).isEmptyDirectory();
         assertThat(warmUp.findProblem()).isEmpty();
     }
