@@ -34,6 +34,9 @@ public final class AdmissionControl {
      */
     static final int BACKLOG_COUNT = 1_024;
 
+    /** While a lane sheds, its usual traffic of this many target delays replaces a higher {@link #BACKLOG_COUNT}. */
+    private static final int TARGET_DELAYS_PER_BACKLOG = 6;
+
     private static final long SEVERE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
     /** So many requests mean a queue that reports no delay, such as that of a log or an index node. */
@@ -140,7 +143,8 @@ public final class AdmissionControl {
         long windowDelayNanos = limit < MAX_LIMIT ? delaySumNanos / sampleCount : minDelayNanos;
         sampleCount = 0;
         int currentCount = limit < MAX_LIMIT ? limit : requestCount;
-        long allowedDelayNanos = currentCount > BACKLOG_COUNT ? targetDelayNanos : SEVERE_DELAY_NANOS;
+        int backlogCount = computeBacklogCount();
+        long allowedDelayNanos = requestCount > backlogCount ? targetDelayNanos : SEVERE_DELAY_NANOS;
         if (windowDelayNanos <= allowedDelayNanos || currentCount < MIN_LIMIT) {
             if (limit == MAX_LIMIT && admittedCount > windowStartAdmittedCount) {
                 // By Little's law, this is the mean duration of a request.
@@ -156,9 +160,15 @@ public final class AdmissionControl {
             return;
         }
         double excessFraction = 1 - (double) allowedDelayNanos / windowDelayNanos;
-        int minLimit = windowDelayNanos > SEVERE_DELAY_NANOS ? MIN_LIMIT : BACKLOG_COUNT;
+        int minLimit = windowDelayNanos > SEVERE_DELAY_NANOS ? MIN_LIMIT : backlogCount;
         long loweredCount = (long) (currentCount * (1 - MAX_DECREASE_FRACTION * excessFraction));
         lowerLimit(nowNanos, Math.clamp(loweredCount, minLimit, MAX_LIMIT), windowDelayNanos, requestCount);
+    }
+
+    /** Many lanes share the storage nodes, and a full backlog in each would make every admitted request slow. */
+    private int computeBacklogCount() {
+        int usualCount = allowance.computeUsualCount(TARGET_DELAYS_PER_BACKLOG * targetDelayNanos);
+        return limit == MAX_LIMIT || usualCount < MIN_LIMIT ? BACKLOG_COUNT : Math.min(usualCount, BACKLOG_COUNT);
     }
 
     private void lowerLimit(long nowNanos, int newLimit, long delayNanos, int requestCount) {

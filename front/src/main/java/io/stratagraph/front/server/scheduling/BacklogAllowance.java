@@ -32,9 +32,14 @@ final class BacklogAllowance {
         creditNanos = Math.min(MAX_CREDIT_NANOS, creditNanos + (long) (CREDIT_SHARE * durationNanos));
     }
 
+    /** Returns how many requests the lane usually gets in {@code durationNanos}. */
+    int computeUsualCount(long durationNanos) {
+        return (int) (usualRate * durationNanos);
+    }
+
     /** Records a window with a standing delay, and returns whether the lane may keep its {@code requestCount} requests. */
     boolean tryAllowBacklog(long durationNanos, int requestCount) {
-        creditNanos = requestCount > usualRate * MAX_BACKLOG_NANOS ? 0 : Math.max(0, creditNanos - durationNanos);
+        creditNanos = requestCount > computeUsualCount(MAX_BACKLOG_NANOS) ? 0 : Math.max(0, creditNanos - durationNanos);
         return creditNanos > 0;
     }
 }

@@ -146,6 +146,33 @@ class AdmissionControlTest {
     }
 
     @Test
+    void keepsAdmittedRequestsFastOnALaneWithASmallShareOfStorage() {
+        runLoad(10_000, 4, 8, 10);
+        runLoad(3_000, 17, 8, 10);
+        completionCount = 0;
+
+        for (int step = 0; step < 100; step++) {
+            runLoad(100, 17, 8, 10);
+            assertThat(getQueueDelayNanos()).isLessThan(50 * MILLISECOND);
+        }
+
+        assertThat(completionCount).isGreaterThan(10_000 * 8 * 95 / 100);
+    }
+
+    @Test
+    void servesItsUsualTrafficAgainAfterAnOverloadThatLeavesSomeDelay() {
+        runLoad(10_000, 4, 8, 10);
+        noiseNanos = 30 * MILLISECOND;
+        runLoad(3_000, 17, 8, 10);
+        runLoad(1_000, 4, 8, 20);
+        Arrays.fill(refusalCounts, 0);
+
+        runLoad(10_000, 4, 8, 20);
+
+        assertThat(refusalCounts).containsOnly(0);
+    }
+
+    @Test
     void keepsItsLimitAfterAPauseOfTheOverloadedLane() {
         runLoad(3_000, 30, 10, 10);
 
