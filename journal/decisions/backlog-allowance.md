@@ -27,6 +27,16 @@ The credit returns at half the speed of time, so a lane with a delay in over a t
 
 **Cost.** The first 3 s of a mild overload have latencies of up to about 0.6 s, where they had refusals.
 
+## Three times the capacity
+
+`peak_overload` requires 90% of the capacity within 100 ms. On a quiet host with 12 lanes, 70% was, and two thirds of the requests still failed 4 s after the overload. There were two causes:
+
+- **The floor of 1,024 requests is per lane.** Lanes that share saturated storage nodes each kept that many, about 100 ms of work. A shedding lane now goes down to its usual traffic of 60 ms.
+- **One storage node saturates first,** and admission saw only the median partition. Reads waited up to 500 ms for the others, and shedding began 3.6 s late, at 8,586 requests. The busiest eighth
+  of the partitions now counts while the traffic is half above the usual. At the usual traffic such a queue means a slow node, and refusing the requests for other nodes would not help.
+
+Using the latency of requests as the signal would cover every queue. It was rejected unbuilt: in a large cluster the latency rises severalfold with the load, so a step to a rate that it can serve would be refused for good.
+
 ## A paused lane took itself for recovered
 
 In a restart of all nodes on starved cores, a shedding lane stalled for over a second. It had refused nothing in that second, so it restored its full limit, and admitted 32,000 requests from its

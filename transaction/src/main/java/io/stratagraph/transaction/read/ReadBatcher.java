@@ -45,6 +45,7 @@ public final class ReadBatcher implements ReadLoad {
     private @Nullable CachedReads cache;
     private boolean isTickScheduled;
     private long queueDelayNanos;
+    private long busiestQueueDelayNanos;
     private int waitingReadCount;
 
     public ReadBatcher(NodeRuntime runtime, ClusterView view, ReadPolicy policy) {
@@ -77,6 +78,11 @@ public final class ReadBatcher implements ReadLoad {
     @Override
     public long getQueueDelayNanos() {
         return queueDelayNanos;
+    }
+
+    @Override
+    public long getBusiestQueueDelayNanos() {
+        return busiestQueueDelayNanos;
     }
 
     @Override
@@ -165,5 +171,6 @@ public final class ReadBatcher implements ReadLoad {
         });
         Arrays.sort(delaysNanos);
         queueDelayNanos = delaysNanos[delaysNanos.length / 2];
+        busiestQueueDelayNanos = delaysNanos[delaysNanos.length * 7 / 8];
     }
 }

@@ -221,7 +221,7 @@ public final class RequestDispatcher {
         starvation.recordDelay(loop.getNanos(), timerDelayNanos);
         long laneDelayNanos = Math.max(timerDelayNanos, loop.getQueueDelayNanos(WorkClass.SHORT_READ));
         long delayNanos = Math.max(laneDelayNanos, readLoad.getQueueDelayNanos());
-        admission.recordDelay(loop.getNanos(), delayNanos, getForegroundCount());
+        admission.recordDelay(loop.getNanos(), delayNanos, readLoad.getBusiestQueueDelayNanos(), getForegroundCount());
         return delayNanos;
     }
 

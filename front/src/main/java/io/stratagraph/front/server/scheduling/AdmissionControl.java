@@ -59,6 +59,7 @@ public final class AdmissionControl {
     /** Shedding ends after this long without overload or a refusal. */
     private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final double RISEN_TRAFFIC_FACTOR = 1.5;
     private static final double MAX_DECREASE_FRACTION = 0.4;
     private static final double INCREASE_FRACTION = 0.1;
 
@@ -84,6 +85,8 @@ public final class AdmissionControl {
     private long targetDelayNanos = MIN_TARGET_DELAY_NANOS;
     private long admittedCount;
     private long windowStartAdmittedCount;
+    private long windowRefusalCount;
+    private boolean hasTrafficRisen;
     private long lastOverloadNanos;
     private long lastNormalWindowNanos;
     private long windowStartNanos;
@@ -120,17 +123,27 @@ public final class AdmissionControl {
             return true;
         }
         lastOverloadNanos = nowNanos;
+        windowRefusalCount++;
         return false;
     }
 
-    /** Records one sample of the queue delay, on the lane or in storage, at {@code requestCount} requests in progress. */
-    public void recordDelay(long nowNanos, long measuredDelayNanos, int requestCount) {
+    /**
+     * Records one sample of the queue delay at {@code requestCount} requests in progress.
+     *
+     * @param commonDelayNanos on the lane, or at most partitions
+     * @param busiestDelayNanos at the busiest partitions. Unless the traffic has risen, their node is slow, and refusing
+     *     requests for the others would not help
+     */
+    public void recordDelay(long nowNanos, long commonDelayNanos, long busiestDelayNanos, int requestCount) {
+        long measuredDelayNanos =
+                Math.max(commonDelayNanos, hasTrafficRisen ? Math.min(busiestDelayNanos, SEVERE_DELAY_NANOS) : 0);
         boolean toleratesDelay = isCold && canCatchUp(nowNanos, measuredDelayNanos, requestCount);
         long delayNanos = Math.max(
                 toleratesDelay ? 0 : measuredDelayNanos, requestCount > HIDDEN_QUEUE_COUNT ? SEVERE_DELAY_NANOS : 0);
         if (sampleCount++ == 0) {
             windowStartNanos = nowNanos;
             windowStartAdmittedCount = admittedCount;
+            windowRefusalCount = 0;
             minDelayNanos = delayNanos;
             delaySumNanos = 0;
         }
@@ -142,6 +155,8 @@ public final class AdmissionControl {
         // A backlog moves between the lane and storage in waves, so each of its queues is empty at times.
         long windowDelayNanos = limit < MAX_LIMIT ? delaySumNanos / sampleCount : minDelayNanos;
         sampleCount = 0;
+        hasTrafficRisen = admittedCount - windowStartAdmittedCount + windowRefusalCount
+                > RISEN_TRAFFIC_FACTOR * allowance.computeUsualCount(nowNanos - windowStartNanos);
         int currentCount = limit < MAX_LIMIT ? limit : requestCount;
         int backlogCount = computeBacklogCount();
         long allowedDelayNanos = requestCount > backlogCount ? targetDelayNanos : SEVERE_DELAY_NANOS;

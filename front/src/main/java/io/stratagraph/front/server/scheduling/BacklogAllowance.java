@@ -39,7 +39,8 @@ final class BacklogAllowance {
 
     /** Records a window with a standing delay, and returns whether the lane may keep its {@code requestCount} requests. */
     boolean tryAllowBacklog(long durationNanos, int requestCount) {
-        creditNanos = requestCount > computeUsualCount(MAX_BACKLOG_NANOS) ? 0 : Math.max(0, creditNanos - durationNanos);
+        creditNanos =
+                requestCount > computeUsualCount(MAX_BACKLOG_NANOS) ? 0 : Math.max(0, creditNanos - durationNanos);
         return creditNanos > 0;
     }
 }

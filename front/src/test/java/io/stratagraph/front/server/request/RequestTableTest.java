@@ -144,7 +144,7 @@ class RequestTableTest {
                         Duration.ofMillis(index % 2 == 0 ? 1_200 : 5).toNanos(),
                         () -> outageTable.removeRequest(request));
             }
-            admission.recordDelay(loop.getNanos(), 0, outageTable.getForegroundCount());
+            admission.recordDelay(loop.getNanos(), 0, 0, outageTable.getForegroundCount());
             simulation.runFor(Duration.ofMillis(1));
         }
     }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random arrivals at one first-in, first-out bottleneck, after which each request spends a fixed time in the network. */
 class AdmissionControlTest {
@@ -28,6 +29,7 @@ class AdmissionControlTest {
     private long nowNanos;
     private long completionCount;
     private long noiseNanos;
+    private boolean reportsBusiestDelay;
     private LongPredicate reportsDelayAt = _ -> true;
 
     @BeforeEach
@@ -62,6 +64,7 @@ class AdmissionControlTest {
                 admission.recordDelay(
                         nowNanos,
                         reportsDelayAt.test(nowNanos) ? getQueueDelayNanos() + noiseNanos : 0,
+                        reportsBusiestDelay ? getQueueDelayNanos() : 0,
                         arrivalTimes.size() + completionTimes.size());
             }
         }
@@ -146,7 +149,22 @@ class AdmissionControlTest {
     }
 
     @Test
-    void keepsAdmittedRequestsFastOnALaneWithASmallShareOfStorage() {
+    void refusesNothingForTheQueueOfASlowNodeAtTheUsualTraffic() {
+        reportsBusiestDelay = true;
+        reportsDelayAt = _ -> false;
+        runLoad(10_000, 4, 8, 10);
+
+        runLoad(500, 4, 1, 10);
+        runLoad(10_000, 4, 4, 10);
+
+        assertThat(refusalCounts).containsOnly(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsAdmittedRequestsFastOnALaneWithASmallShareOfStorage(boolean isOnlyOneNodeOverloaded) {
+        reportsBusiestDelay = true;
+        reportsDelayAt = _ -> !isOnlyOneNodeOverloaded;
         runLoad(10_000, 4, 8, 10);
         runLoad(3_000, 17, 8, 10);
         completionCount = 0;
