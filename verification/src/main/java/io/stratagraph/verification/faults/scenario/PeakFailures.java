@@ -57,14 +57,12 @@ public final class PeakFailures {
             List<String> names = List.of(victim.pickNode(cluster));
             int killSecond = traffic.beginEvent("kill " + names);
             cluster.killNodes(names);
-            traffic.waitUntilSecond(killSecond + getObservationSeconds(MAX_NODE_RECOVERY_SECONDS));
-            int launchSecond = traffic.beginEvent("launch");
+            traffic.waitUntilSecond(killSecond + PeakTraffic.getObservationSeconds(MAX_NODE_RECOVERY_SECONDS));
+            traffic.beginEvent("launch");
             int readySecond = launchAndWait(traffic, names);
             TrafficWindows windows = traffic.finishAfter(LatencyWindows.NORMAL_WINDOW_COUNT);
             traffic.checkFigure("failed", windows.countFailures(0), 0);
-            traffic.checkFigure(
-                    "back_s", windows.findSecondsUntilNormal(killSecond, launchSecond), MAX_NODE_RECOVERY_SECONDS);
-            traffic.summarizeSeconds("kill", killSecond);
+            traffic.checkRecovery("kill", killSecond, MAX_NODE_RECOVERY_SECONDS);
             traffic.summarizeSeconds("ready", readySecond);
         }
     }
@@ -77,16 +75,10 @@ public final class PeakFailures {
             traffic.waitUntilSecond(pauseSecond + PAUSE_SECONDS);
             int resumeSecond = traffic.beginEvent("resume");
             cluster.sendSignal("CONT", names);
-            TrafficWindows windows = traffic.finishAfter(getObservationSeconds(MAX_NODE_RECOVERY_SECONDS));
+            TrafficWindows windows = traffic.finishAfter(PeakTraffic.getObservationSeconds(MAX_NODE_RECOVERY_SECONDS));
             traffic.checkFigure("failed", windows.countFailures(0), 0);
-            traffic.checkFigure(
-                    "back_s",
-                    Math.max(
-                            windows.findSecondsUntilNormal(pauseSecond, resumeSecond),
-                            windows.findSecondsUntilNormal(resumeSecond, windows.getSecondCount())),
-                    MAX_NODE_RECOVERY_SECONDS);
-            traffic.summarizeSeconds("pause", pauseSecond);
-            traffic.summarizeSeconds("resume", resumeSecond);
+            traffic.checkRecovery("pause", pauseSecond, MAX_NODE_RECOVERY_SECONDS);
+            traffic.checkRecovery("resume", resumeSecond, MAX_NODE_RECOVERY_SECONDS);
         }
     }
 
@@ -95,15 +87,13 @@ public final class PeakFailures {
             List<String> names = pickZone();
             int killSecond = traffic.beginEvent("kill " + names);
             cluster.killNodes(names);
-            traffic.waitUntilSecond(killSecond + getObservationSeconds(MAX_ZONE_RECOVERY_SECONDS));
+            traffic.waitUntilSecond(killSecond + PeakTraffic.getObservationSeconds(MAX_ZONE_RECOVERY_SECONDS));
             int launchSecond = traffic.beginEvent("launch");
             int readySecond = launchAndWait(traffic, names);
             TrafficWindows windows = traffic.finishAfter(LatencyWindows.NORMAL_WINDOW_COUNT);
             traffic.checkFigure("failed_%", windows.findMaxFailurePercent(killSecond + 2), MAX_FAILURE_PERCENT);
-            traffic.checkFigure(
-                    "back_s", windows.findSecondsUntilNormal(killSecond, launchSecond), MAX_ZONE_RECOVERY_SECONDS);
+            traffic.checkRecovery("kill", killSecond, MAX_ZONE_RECOVERY_SECONDS);
             traffic.checkFigure("failed_at_return", windows.countFailures(launchSecond), 0);
-            traffic.summarizeSeconds("kill", killSecond);
             traffic.summarizeSeconds("ready", readySecond);
         }
     }
@@ -146,12 +136,11 @@ public final class PeakFailures {
             traffic.waitUntilSecond(startSecond + OVERLOAD_SECONDS);
             int endSecond = traffic.beginEvent("lower the rate to " + load.rate());
             traffic.setRate(load.rate());
-            TrafficWindows windows = traffic.finishAfter(getObservationSeconds(2));
+            TrafficWindows windows = traffic.finishAfter(PeakTraffic.getObservationSeconds(2));
             double timelyRate = windows.computeRateWithin(OVERLOAD_LATENCY_MILLIS, startSecond, endSecond);
             traffic.checkFigure("missing_capacity_%", 100 - 100 * timelyRate / capacity, 10);
-            traffic.checkFigure("back_s", windows.findSecondsUntilNormal(endSecond, windows.getSecondCount()), 2);
-            traffic.summarizeSeconds("start", startSecond);
-            traffic.summarizeSeconds("end", endSecond);
+            traffic.checkRecovery("end", endSecond, 2);
+            traffic.summarizeSeconds("middle", startSecond + OVERLOAD_SECONDS / 2);
         }
     }
 
@@ -192,7 +181,7 @@ public final class PeakFailures {
             int rebootSecond = traffic.beginEvent("reboot " + replicas.getLast());
             cluster.cutPower(replicas.getLast());
             cluster.launchNodes(List.of(replicas.getLast()));
-            traffic.waitUntilSecond(rebootSecond + getObservationSeconds(MAX_REBOOT_RECOVERY_SECONDS));
+            traffic.waitUntilSecond(rebootSecond + PeakTraffic.getObservationSeconds(MAX_REBOOT_RECOVERY_SECONDS));
             traffic.beginEvent("launch " + replicas.getFirst());
             launchAndWait(traffic, replicas);
             TrafficWindows windows = traffic.finishAfter(1);
@@ -251,11 +240,6 @@ public final class PeakFailures {
 
     private int computeRate(double capacityShare) {
         return (int) Math.ceil(capacity * capacityShare);
-    }
-
-    /** Returns the seconds that show whether the p99 was back within {@code limitSeconds}. */
-    private static int getObservationSeconds(int limitSeconds) {
-        return limitSeconds + LatencyWindows.NORMAL_WINDOW_COUNT + 1;
     }
 
     private static String formatVictim(Victim victim) {

@@ -24,6 +24,7 @@ final class PeakTraffic implements AutoCloseable {
     private static final int LEAD_IN_SECONDS = 3;
     private static final int FINAL_CHECK_COUNT = 1000;
     private static final int SUMMARY_SECONDS_PER_EVENT = 4;
+    private static final int SUMMARY_CAUSE_COUNT = 3;
 
     /** An event follows the start of its second by this much, so that the requests which it interrupts count in that second. */
     private static final double EVENT_OFFSET_SECONDS = 0.03;
@@ -43,6 +44,7 @@ final class PeakTraffic implements AutoCloseable {
     private final CompletableFuture<RunResult> result = new CompletableFuture<>();
     private final List<String> figures = new ArrayList<>();
     private final List<String> series = new ArrayList<>();
+    private final List<String> causes = new ArrayList<>();
     private final int firstViolationCount;
     private @Nullable TrafficWindows windows;
 
@@ -109,6 +111,11 @@ final class PeakTraffic implements AutoCloseable {
         }
         log.printEvent("  retries=%d failures=%s".formatted(report.retryCount(), report.failureCauses()));
         figures.add("retries=" + report.retryCount());
+        report.failureCauses().entrySet().stream()
+                .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                .limit(SUMMARY_CAUSE_COUNT)
+                .forEach(cause -> causes.add(
+                        "%d '%.40s'".formatted(cause.getValue(), cause.getKey().replace("RETRYABLE: ", ""))));
         return windows;
     }
 
@@ -120,23 +127,41 @@ final class PeakTraffic implements AutoCloseable {
         figures.add(label + "=" + text + (value > limit ? "!" : ""));
     }
 
+    /** Checks that the p99 was back within {@code limitSeconds} after {@code second}. After a miss, the summary has all seconds that decided it. */
+    void checkRecovery(String event, int second, int limitSeconds) {
+        double seconds = Objects.requireNonNull(windows)
+                .findSecondsUntilNormal(second, second + getObservationSeconds(limitSeconds));
+        checkFigure(event + "_back_s", seconds, limitSeconds);
+        summarizeSeconds(
+                event,
+                second,
+                seconds > limitSeconds ? getObservationSeconds(limitSeconds) : SUMMARY_SECONDS_PER_EVENT);
+    }
+
+    /** Returns the seconds that show whether the p99 was back within {@code limitSeconds}. */
+    static int getObservationSeconds(int limitSeconds) {
+        return limitSeconds + LatencyWindows.NORMAL_WINDOW_COUNT + 1;
+    }
+
     /** Adds the first seconds from {@code second} on to the summary. Follows {@link #finishAfter}. */
     void summarizeSeconds(String label, int second) {
+        summarizeSeconds(label, second, SUMMARY_SECONDS_PER_EVENT);
+    }
+
+    private void summarizeSeconds(String label, int second, int secondCount) {
         series.add("%s@%d[%s]"
-                .formatted(
-                        label,
-                        second,
-                        Objects.requireNonNull(windows).formatSeconds(second, second + SUMMARY_SECONDS_PER_EVENT)));
+                .formatted(label, second, Objects.requireNonNull(windows).formatSeconds(second, second + secondCount)));
     }
 
     @Override
     public void close() {
         control.stopTraffic();
-        log.addSummaryLine("%s %s %s %s"
+        log.addSummaryLine("%s %s %s %s %s"
                 .formatted(
                         name,
                         windows != null && log.getViolationCount() == firstViolationCount ? "ok" : "MISS",
                         String.join(" ", figures),
-                        String.join(" ", series)));
+                        String.join(" ", series),
+                        String.join(" ", causes)));
     }
 }

@@ -81,10 +81,11 @@ final class TrafficWindows {
                 .orElseThrow();
     }
 
-    /** Lists each second's highest p99 in milliseconds, followed by its share of failures if it had any. */
+    /** Lists each second's highest p99 in milliseconds, followed by its share of failures if it had any. Over 1% of failures determine the p99, which is then omitted. */
     String formatSeconds(int firstSecond, int endSecond) {
-        IntFunction<String> formatter = second -> "%.0f".formatted(getMaxP99Millis(second))
-                + (getFailurePercent(second) == 0 ? "" : "/%.1f%%".formatted(getFailurePercent(second)));
+        IntFunction<String> formatter =
+                second -> (getFailurePercent(second) > 1 ? "" : "%.0f".formatted(getMaxP99Millis(second)))
+                        + (getFailurePercent(second) == 0 ? "" : "/%.1f%%".formatted(getFailurePercent(second)));
         return IntStream.range(firstSecond, Math.min(endSecond, secondCount))
                 .mapToObj(formatter)
                 .collect(Collectors.joining(" "));
