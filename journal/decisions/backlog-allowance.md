@@ -35,6 +35,12 @@ The credit returns at half the speed of time, so a lane with a delay in over a t
 - **One storage node saturates first,** and admission saw only the median partition. Reads waited up to 500 ms for the others, and shedding began 3.6 s late, at 8,586 requests. The busiest eighth
   of the partitions now counts while the traffic is half above the usual. At the usual traffic such a queue means a slow node, and refusing the requests for other nodes would not help.
 
+| 6 lanes and 3 storage nodes on 8 shared cores, offered 54,000/s; two overloads of one cluster | Within 100 ms, of a capacity of 18,000/s | Reads refused after 500 ms |
+| --- | --- | --- |
+| Before | 50%; 55% | 20,284; 16,603 |
+| With the lower floor | 70%; 72% | 19,717; 42,263 |
+| Also with the busiest partitions | 132%; 153% | 1,567; 8,461 |
+
 Using the latency of requests as the signal would cover every queue. It was rejected unbuilt: in a large cluster the latency rises severalfold with the load, so a step to a rate that it can serve would be refused for good.
 
 ## A paused lane took itself for recovered

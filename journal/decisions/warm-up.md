@@ -76,3 +76,36 @@ Front servers now have the compiler options of storage nodes. From a cold start,
 Seven nodes that started together on a starved host ran 8 to 14 requests in their 40 s, logged `Warmed up` and reported ready. A warm-up that fails, or reaches its limit with
 fewer requests than it needs, now logs a warning, sets a metric and appears in `cluster status` for ten minutes. The node is still ready: a cluster of cold nodes is better than none,
 and a cold lane now [sheds load](../bugs/front/restarted-front-server-sheds-no-load.md).
+
+## Retries after a complete warm-up
+
+Runs that began at the full rate had up to 224,000 retries, although every node was warm. The cause is **deoptimization**. The optimizing compiler leaves out each branch and receiver type that the warm-up never reached, and
+discards the method when a client does. In the first 20 s of the benchmark, a front server's compiled code met 224 such traps and a storage node's 96, in about 100 and 50 methods. Compiling those again took 3 CPU seconds on each, during which
+they ran several times slower. A second wave followed once the backlog reached the code for overload.
+
+One front server, three storage nodes and one index node on 8 shared cores, offered 11,000/s right after the start; one run each:
+
+| JVM options | Warm-up, s | Retries; failed | Compilers after it on the front server; on a storage node, CPU s |
+| --- | --- | --- | --- |
+| The defaults | 52 | 43,913; 12,463 | 2.9; 3.1 |
+| `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`, which compile every branch | 39 | 0; 0 | 1.3; 0.9 |
+
+On a quiet 32-core host those options cost 4 to 6% of the front servers' CPU and 3 to 4% of the storage nodes', at 45,000 and 90,000/s, in one run each. That is paid for the life of the process, so they are not the default.
+At 42,000/s, about 60% of its capacity, that host had no retry after a warm-up. More kinds of sample requests were rejected: the traps were spread over Netty, the JDK and every layer, and each application would reach others.
+
+## The ahead-of-time cache
+
+JDK 25 can store the classes and method profiles of a training run, in 83 MB. It stores no compiled code. Trained on a front server's warm-up, on 8 shared cores, alternately:
+
+| | Without | With |
+| --- | --- | --- |
+| From the launch until the warm-up begins, s | 1.2; 0.9 | 0.8; 0.7 |
+| Until a front server is warm, s | 20.6; 18.6 | 16.4; 18.5 |
+| Its CPU seconds until then | 59; 57 | 48; 47 |
+| Failed at 7,000/s right after a start of five nodes without a warm-up | 16,563; 25,363 | 18,370; 21,424 |
+
+I had expected the stored profiles to shorten the cold phase under traffic, but it lasted 4 to 7 s either way. Two seconds of a warm-up do not pay for a training run per JDK and build, so no node uses the cache.
+
+## Ready, but still compiling
+
+Clients' requests end the sample requests. After a restart of all nodes, a storage node then reported ready 12 to 15 s before requests stopped failing. It now also waits for idle compilers, up to its time limit. That shortens no outage; it makes `/health` true.
