@@ -35,6 +35,10 @@ final class CacheFiller {
     /** Bounds the reads that a cold or thrashing cache adds to those of the requests. */
     private static final int MAX_OPEN_FILL_COUNT = 4_096;
 
+    /** The limit while reads queue on storage. It still admits the hottest keys soon, whose hits end that queue. */
+    private static final int MAX_BUSY_FILL_COUNT = 256;
+
+    private static final long MAX_QUEUE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final int MAX_BATCH_SIZE = 256;
     private static final int MAX_LIST_COUNT = 2 * LaneReader.MAX_LABEL_COUNT;
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -70,7 +74,10 @@ final class CacheFiller {
     void requestFill(ReadOperation operation, ElementId vertex, Outcome outcome) {
         Subscription subscription = streams.subscribe(vertex.getSlot());
         CacheUpdater updater = subscription == null ? null : subscription.findUpdater();
-        if (subscription == null || updater == null || subscription.isFailing || openFillCount >= MAX_OPEN_FILL_COUNT) {
+        if (subscription == null
+                || updater == null
+                || subscription.isFailing
+                || openFillCount >= getMaxOpenFillCount()) {
             return;
         }
         internNames(operation, updater.cache.names);
@@ -110,6 +117,10 @@ final class CacheFiller {
             });
         }
         return !remaining.isEmpty();
+    }
+
+    private int getMaxOpenFillCount() {
+        return batcher.getQueueDelayNanos() > MAX_QUEUE_DELAY_NANOS ? MAX_BUSY_FILL_COUNT : MAX_OPEN_FILL_COUNT;
     }
 
     /** A lookup needs the token of each name of its query, whether or not a cached value has that name. */

@@ -14,9 +14,11 @@ import io.stratagraph.transaction.read.Page;
 import io.stratagraph.transaction.read.Snapshot;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,22 +37,64 @@ record FillReader(Snapshot snapshot, CacheUpdater updater, CacheOptions options)
                         .toList());
     }
 
+    /** Most vertices have few edges, so one read for all labels completes them. The others take a read for each label. */
     CompletableFuture<List<Optional<byte[]>>> readLists(List<ElementId> ids, List<Fill.ListShape> shapes) {
+        List<String> labels =
+                shapes.stream().map(shape -> getName(shape.label())).toList();
+        if (labels.size() == 1 || !Collections.disjoint(labels, updater.layout.migratingLabels())) {
+            return readEachLabel(ids, shapes);
+        }
+        AdjacencyQuery query = AdjacencyQuery.of(
+                shapes.getFirst().direction(), labels, options.shortListLength(), AdjacencyQuery.Output.EDGES);
+        return snapshot.readEdges(ids, query).thenCompose(pages -> {
+            List<ElementId> incompleteIds = new ArrayList<>();
+            for (int index = 0; index < ids.size(); index++) {
+                if (!isComplete(pages.get(index))) {
+                    incompleteIds.add(ids.get(index));
+                }
+            }
+            return readEachLabel(incompleteIds, shapes).thenApply(bases -> {
+                Iterator<Optional<byte[]>> remaining = bases.iterator();
+                return pages.stream()
+                        .map(page -> isComplete(page)
+                                ? encodeLists(shapes, index -> selectLabel(page.items(), labels.get(index)))
+                                : remaining.next())
+                        .toList();
+            });
+        });
+    }
+
+    private boolean isComplete(Page<EdgeRecord> page) {
+        return !page.hasNext() && page.items().size() < options.shortListLength();
+    }
+
+    private static Prefix selectLabel(List<EdgeRecord> edges, String label) {
+        List<EdgeRecord> selected = new ArrayList<>(edges);
+        selected.removeIf(edge -> !edge.key().label().equals(label));
+        return new Prefix(selected, false, false);
+    }
+
+    private CompletableFuture<List<Optional<byte[]>>> readEachLabel(List<ElementId> ids, List<Fill.ListShape> shapes) {
+        if (ids.isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
         return Futures.collectAll(
                         shapes.stream().map(shape -> readPrefixes(ids, shape)).toList())
                 .thenApply(prefixes -> IntStream.range(0, ids.size())
-                        .mapToObj(index -> Optional.of(encodeLists(shapes, prefixes, index)))
+                        .mapToObj(vertex ->
+                                encodeLists(shapes, index -> prefixes.get(index).get(vertex)))
                         .toList());
     }
 
-    private byte[] encodeLists(List<Fill.ListShape> shapes, List<List<Prefix>> prefixes, int vertexIndex) {
+    /** {@code prefixes} takes an index of {@code shapes}. */
+    private Optional<byte[]> encodeLists(List<Fill.ListShape> shapes, IntFunction<Prefix> prefixes) {
         ByteWriter writer = new ByteWriter(256);
         for (int index = 0; index < shapes.size(); index++) {
             Fill.ListShape shape = shapes.get(index);
-            Prefix prefix = prefixes.get(index).get(vertexIndex);
-            CachedLists.writeList(writer, shape, updater.getOrderKey(shape.label()), prefix, updater.cache.names);
+            CachedLists.writeList(
+                    writer, shape, updater.getOrderKey(shape.label()), prefixes.apply(index), updater.cache.names);
         }
-        return writer.toByteArray();
+        return Optional.of(writer.toByteArray());
     }
 
     /** The order of a label that is migrating changes without an event, so its lists are not cached. */

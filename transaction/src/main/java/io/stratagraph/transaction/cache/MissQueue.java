@@ -57,9 +57,9 @@ final class MissQueue {
         int cost = isCacheFull ? EVICTING_FILL_COST : FILL_COST;
         boolean isPlentiful = budget > MAX_BUDGET / 2;
         int minMissCount = (isCacheFull ? 2 : 1) + (isPlentiful ? 0 : 1);
-        if (missCounts.incrementCount(ids.getHash(index) + target) >= minMissCount
-                && budget >= cost
-                && misses.size() < MAX_MISS_COUNT) {
+        if (budget >= cost
+                && misses.size() < MAX_MISS_COUNT
+                && missCounts.incrementCount(ids.getHash(index) + target) >= minMissCount) {
             budget -= cost;
             misses.add(new Miss(operation, ids.get(index), outcome));
         }
