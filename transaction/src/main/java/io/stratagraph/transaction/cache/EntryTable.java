@@ -44,6 +44,7 @@ final class EntryTable {
     private volatile @Nullable OpenEntry[] openEntries = new OpenEntry[0];
     private long packedBytes;
     private long openBytes;
+    private long reservedBytes;
 
     EntryTable(long capacityBytes) {
         this.capacityBytes = Math.min(capacityBytes, EntryLog.MAX_CAPACITY_BYTES);
@@ -150,13 +151,18 @@ final class EntryTable {
         return capacityBytes;
     }
 
+    /** Leaves {@code byteCount} of the capacity to others, from the next insertion on. */
+    void setReservedBytes(long byteCount) {
+        reservedBytes = byteCount;
+    }
+
     int getSegmentCount() {
         return log.getSegmentCount();
     }
 
     /** Returns whether further entries will evict others. Any thread may call it for an estimate. */
     boolean isFull() {
-        return getEntryBytes() + index.getByteCount() > capacityBytes / 4 * 3;
+        return getEntryBytes() + index.getByteCount() > (capacityBytes - reservedBytes) / 4 * 3;
     }
 
     /** Returns the size of the current entries. Any thread may call it for an estimate. */
@@ -165,7 +171,7 @@ final class EntryTable {
     }
 
     long getAllocatedBytes() {
-        return log.getByteCount() + index.getByteCount() + openBytes;
+        return log.getByteCount() + index.getByteCount() + openBytes + reservedBytes;
     }
 
     private static int computeTag(int target, byte[] encodedId) {

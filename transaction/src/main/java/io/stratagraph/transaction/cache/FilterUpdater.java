@@ -9,12 +9,14 @@ import java.util.function.Predicate;
 final class FilterUpdater {
     private final PartitionCache cache;
     private final ChangeDecoder decoder;
+
+    /** For all sets together. */
     private final long maxSetBytes;
 
     FilterUpdater(PartitionCache cache, ChangeDecoder decoder) {
         this.cache = cache;
         this.decoder = decoder;
-        this.maxSetBytes = cache.table.getCapacityBytes() / 4;
+        this.maxSetBytes = cache.table.getCapacityBytes() / 3;
     }
 
     /** Returns a set that collects the changes that are locked from now on. */
@@ -37,10 +39,11 @@ final class FilterUpdater {
                         .toArray(MatchSet[]::new));
             }
         }
+        cache.table.setReservedBytes(countBytes());
     }
 
     boolean isOverloaded(MatchSet set) {
-        return set.isOverloaded(maxSetBytes);
+        return set.isSaturated() || (!set.isScanned() && countBytes() > maxSetBytes);
     }
 
     /** Takes a change of a row, which is omitted if {@code length} is 0. */
@@ -50,6 +53,14 @@ final class FilterUpdater {
                 set.addVertex(idHash);
             }
         }
+    }
+
+    private long countBytes() {
+        long byteCount = 0;
+        for (MatchSet set : cache.getMatchSets()) {
+            byteCount += set.getByteCount();
+        }
+        return byteCount;
     }
 
     private boolean writesPassingValue(MatchSet set, ByteReader change) {

@@ -67,9 +67,13 @@ final class MatchSet {
         return collectedHashes == null;
     }
 
-    /** Returns whether the set should be replaced, because it has too many false positives or collects more than {@code maxBytes}. */
-    boolean isOverloaded(long maxBytes) {
-        return isScanned() ? idCount > (long) words.length * MAX_IDS_PER_WORD : idCount * Long.BYTES > maxBytes;
+    /** Returns whether the set should be replaced, because it has too many false positives. */
+    boolean isSaturated() {
+        return isScanned() && idCount > (long) words.length * MAX_IDS_PER_WORD;
+    }
+
+    long getByteCount() {
+        return (isScanned() ? words.length : idCount) * Long.BYTES;
     }
 
     private int getIndex(long idHash) {
