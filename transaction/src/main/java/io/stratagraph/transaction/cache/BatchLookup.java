@@ -27,7 +27,6 @@ final class BatchLookup {
     private final Query query;
     private final KeyLookup lookup;
     private final @Nullable PartitionCache[] caches;
-    private final CacheOptions options;
     private final MissListener listener;
     private final TableProbe probe;
 
@@ -38,16 +37,10 @@ final class BatchLookup {
     private int keyCount;
     private int hitCount;
 
-    BatchLookup(
-            Query query,
-            @Nullable PartitionCache[] caches,
-            CacheOptions options,
-            int expectedCount,
-            MissListener listener) {
+    BatchLookup(Query query, @Nullable PartitionCache[] caches, int expectedCount, MissListener listener) {
         this.query = query;
         this.lookup = query.lookup;
         this.caches = caches;
-        this.options = options;
         this.listener = listener;
         int capacity =
                 Math.min(expectedCount, lookup.filter == null ? TableProbe.MAX_KEY_COUNT : MAX_FILTERED_KEY_COUNT);
@@ -156,7 +149,7 @@ final class BatchLookup {
                 || state.hasBlockingChange(query.timestamp, lookup)) {
             return Outcome.UNUSABLE;
         }
-        byte[] value = state.computeValue(query.timestamp, options);
+        byte[] value = state.getValue(query.timestamp);
         return lookup.evaluateValue(partition, value, 0, value.length, index);
     }
 }

@@ -13,9 +13,9 @@ import java.util.function.Predicate;
  * @param baseTimestamp {@link #FILLING} or {@link #OVERSIZED} unless the entry is ready
  * @param base a {@link CachedRow} or {@link CachedLists}. While the entry is filling, it has the labels of the fill without edges
  * @param changes first the committed ones in the order of their versions, and then the others in the order of their locks
- * @param latest {@code base} after all committed changes, which is what nearly every snapshot reads
+ * @param values the value after each committed change. Snapshots trail the commits, so a reader would otherwise apply them again
  */
-record CacheEntry(long baseTimestamp, byte[] base, Change[] changes, int committedCount, byte[] latest) {
+record CacheEntry(long baseTimestamp, byte[] base, Change[] changes, byte[][] values) {
     /** The entry collects changes until its base has been read. */
     static final long FILLING = Long.MAX_VALUE;
 
@@ -23,9 +23,10 @@ record CacheEntry(long baseTimestamp, byte[] base, Change[] changes, int committ
     static final long OVERSIZED = Long.MAX_VALUE - 1;
 
     private static final Change[] NO_CHANGES = new Change[0];
+    private static final byte[][] NO_VALUES = new byte[0][];
 
     static CacheEntry ofValue(long timestamp, byte[] value) {
-        return new CacheEntry(timestamp, value, NO_CHANGES, 0, value);
+        return new CacheEntry(timestamp, value, NO_CHANGES, NO_VALUES);
     }
 
     /** An entry that is not ready has a {@code baseTimestamp} above every snapshot. */
@@ -43,7 +44,7 @@ record CacheEntry(long baseTimestamp, byte[] base, Change[] changes, int committ
 
     /** Returns whether a pending change that {@code affectsResult} accepts may be part of the snapshot at {@code timestamp}. */
     boolean hasBlockingChange(long timestamp, Predicate<Change> affectsResult) {
-        for (int index = committedCount; index < changes.length; index++) {
+        for (int index = values.length; index < changes.length; index++) {
             if (changes[index].timestamp() <= timestamp && affectsResult.test(changes[index])) {
                 return true;
             }
@@ -52,18 +53,26 @@ record CacheEntry(long baseTimestamp, byte[] base, Change[] changes, int committ
     }
 
     /** Returns the base after the changes that have committed through {@code timestamp}. */
-    byte[] computeValue(long timestamp, CacheOptions options) {
+    byte[] getValue(long timestamp) {
         int count = countCommits(timestamp);
-        return count == committedCount ? latest : applyChanges(base, changes, 0, count, options);
+        return count == 0 ? base : values[count - 1];
+    }
+
+    int countValueBytes() {
+        int byteCount = base.length;
+        for (byte[] value : values) {
+            byteCount += value.length;
+        }
+        return byteCount;
     }
 
     /** Returns the highest commit timestamp of a change, or 0. */
     long findLastCommit() {
-        return committedCount == 0 ? 0 : changes[committedCount - 1].timestamp();
+        return values.length == 0 ? 0 : changes[values.length - 1].timestamp();
     }
 
     boolean isExcluded(int scope) {
-        for (int index = committedCount; index < changes.length; index++) {
+        for (int index = values.length; index < changes.length; index++) {
             if (changes[index].isExclusion() && changes[index].scope() == scope) {
                 return true;
             }
@@ -82,7 +91,7 @@ record CacheEntry(long baseTimestamp, byte[] base, Change[] changes, int committ
     CacheEntry withPendingChange(Change change) {
         Change[] extended = Arrays.copyOf(changes, changes.length + 1);
         extended[changes.length] = change;
-        return new CacheEntry(baseTimestamp, base, extended, committedCount, latest);
+        return new CacheEntry(baseTimestamp, base, extended, values);
     }
 
     /** Records the commit of a transaction, and drops its changes if the base includes them. */
@@ -91,28 +100,27 @@ record CacheEntry(long baseTimestamp, byte[] base, Change[] changes, int committ
             return withoutPendingChanges(transactionId);
         }
         Change[] sorted = changes.clone();
-        int count = committedCount;
-        boolean isInOrder = true;
-        for (int index = committedCount; index < sorted.length; index++) {
+        int count = values.length;
+        int keptCount = count;
+        for (int index = values.length; index < sorted.length; index++) {
             if (isPendingChange(sorted[index], transactionId)) {
                 Change committed = sorted[index].withCommit(commitTimestamp);
                 int position = count++;
-                for (; position > 0 && committed.precedes(sorted[position - 1]); position--) {
-                    isInOrder = false;
+                while (position > 0 && committed.precedes(sorted[position - 1])) {
+                    position--;
                 }
+                keptCount = Math.min(keptCount, position);
                 System.arraycopy(sorted, position, sorted, position + 1, index - position);
                 sorted[position] = committed;
             }
         }
-        byte[] value = !isReady()
-                ? base
-                : applyChanges(isInOrder ? latest : base, sorted, isInOrder ? committedCount : 0, count, options);
-        return new CacheEntry(baseTimestamp, base, sorted, count, value);
+        return new CacheEntry(baseTimestamp, base, sorted, Arrays.copyOf(values, count))
+                .applyChanges(keptCount, options);
     }
 
     CacheEntry withoutPendingChanges(long transactionId) {
         Change[] remaining = removeChanges(change -> isPendingChange(change, transactionId));
-        return new CacheEntry(baseTimestamp, base, remaining, committedCount, latest);
+        return new CacheEntry(baseTimestamp, base, remaining, values);
     }
 
     /** Returns the entry with another base, and without the changes that {@code isRemoved} accepts. */
@@ -122,23 +130,23 @@ record CacheEntry(long baseTimestamp, byte[] base, Change[] changes, int committ
         while (count < remaining.length && remaining[count].isCommitted()) {
             count++;
         }
-        byte[] value = timestamp == FILLING ? newBase : applyChanges(newBase, remaining, 0, count, options);
-        return new CacheEntry(timestamp, newBase, remaining, count, value);
+        return new CacheEntry(timestamp, newBase, remaining, new byte[count][]).applyChanges(0, options);
     }
 
     /** Merges the changes through {@code horizon}, which must be closed, that no pending one can precede. */
-    CacheEntry mergeChanges(long horizon, CacheOptions options) {
+    CacheEntry mergeChanges(long horizon) {
         int count = isReady() ? countCommits(Math.min(horizon, findFirstPending() - 1)) : 0;
         if (count == 0) {
             return this;
         }
         long timestamp = changes[count - 1].timestamp();
         Change[] remaining = count == changes.length ? NO_CHANGES : Arrays.copyOfRange(changes, count, changes.length);
-        return new CacheEntry(timestamp, computeValue(timestamp, options), remaining, committedCount - count, latest);
+        byte[][] laterValues = count == values.length ? NO_VALUES : Arrays.copyOfRange(values, count, values.length);
+        return new CacheEntry(timestamp, values[count - 1], remaining, laterValues);
     }
 
     private int countCommits(long maxTimestamp) {
-        int count = committedCount;
+        int count = values.length;
         while (count > 0 && changes[count - 1].timestamp() > maxTimestamp) {
             count--;
         }
@@ -148,7 +156,7 @@ record CacheEntry(long baseTimestamp, byte[] base, Change[] changes, int committ
     /** Returns the lowest timestamp at which a pending change may commit, or {@link Long#MAX_VALUE}. */
     private long findFirstPending() {
         long firstPending = Long.MAX_VALUE;
-        for (int index = committedCount; index < changes.length; index++) {
+        for (int index = values.length; index < changes.length; index++) {
             if (!changes[index].isExclusion()) {
                 firstPending = Math.min(firstPending, changes[index].timestamp());
             }
@@ -171,11 +179,12 @@ record CacheEntry(long baseTimestamp, byte[] base, Change[] changes, int committ
         return change.transactionId() == transactionId && !change.isCommitted() && !change.isExclusion();
     }
 
-    private static byte[] applyChanges(byte[] value, Change[] changes, int start, int end, CacheOptions options) {
-        byte[] result = value;
-        for (int index = start; index < end; index++) {
-            result = changes[index].applyTo(result, options);
+    /** Sets the values from {@code start} on, before the entry is published. */
+    private CacheEntry applyChanges(int start, CacheOptions options) {
+        for (int index = start; index < values.length; index++) {
+            byte[] previous = index == 0 ? base : values[index - 1];
+            values[index] = isReady() ? changes[index].applyTo(previous, options) : previous;
         }
-        return result;
+        return this;
     }
 }

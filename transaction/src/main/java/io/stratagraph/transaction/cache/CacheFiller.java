@@ -15,6 +15,7 @@ import io.stratagraph.transaction.read.ReadBatcher;
 import io.stratagraph.transaction.read.ReadCounters;
 import io.stratagraph.transaction.read.Snapshot;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -149,7 +150,7 @@ final class CacheFiller {
         if (entry != null && !entry.state.isReady()) {
             return List.of();
         }
-        byte[] cached = entry == null ? Fields.EMPTY : entry.state.latest();
+        byte[] cached = entry == null ? Fields.EMPTY : entry.state.getValue(Long.MAX_VALUE);
         List<Fill.ListShape> lists = new ArrayList<>();
         int[] labels = query.labels().stream().mapToInt(updater::internLabel).toArray();
         boolean isExtended = false;
@@ -168,6 +169,8 @@ final class CacheFiller {
                 lists.add(new Fill.ListShape(query.direction(), label, CachedLists.isLong(cached, list)));
             }
         }
+        // The short lists then lie in the cache lines that a lookup prefetches.
+        lists.sort(Comparator.comparing(Fill.ListShape::isLong));
         return isExtended ? lists : List.of();
     }
 

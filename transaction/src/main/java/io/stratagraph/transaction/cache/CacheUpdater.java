@@ -26,6 +26,11 @@ final class CacheUpdater {
     /** An entry that was unchanged for this many retention periods merges at once, since few reads will want its old value. */
     private static final int COLD_RETENTION_COUNT = 50;
 
+    /** An entry whose values exceed this size retains them for only a fraction of the usual time. */
+    private static final int MAX_RETAINED_BYTES = 64 << 10;
+
+    private static final int SHORT_RETENTION_DIVISOR = 8;
+
     /** An entry with an exclusion is removed after this time, since the scope may have become quiet or been erased. */
     private static final long EXCLUSION_LENGTH = Timestamps.fromMillis(10_000);
 
@@ -163,7 +168,7 @@ final class CacheUpdater {
         while (!changedEntries.isEmpty() && changedEntries.element().timestamp <= horizon) {
             OpenEntry entry = changedEntries.remove().entry;
             if (entry.isOpen()) {
-                putEntry(entry, entry.state.mergeChanges(horizon, options));
+                putEntry(entry, entry.state.mergeChanges(horizon));
             }
         }
         while (!excludedEntries.isEmpty() && excludedEntries.element().timestamp <= horizon - EXCLUSION_LENGTH) {
@@ -222,7 +227,7 @@ final class CacheUpdater {
         CacheEntry state = entry.state.withPendingChange(change);
         int maxScopeCount = Math.max(1, getMaxChangeCount(state) / HOT_SCOPE_DIVISOR);
         if (state.changes().length > maxScopeCount) {
-            state = state.mergeChanges(getEarlyMergeTimestamp(), options);
+            state = state.mergeChanges(getEarlyMergeTimestamp());
         }
         int scope = change.scope();
         if (scope != Change.WHOLE_ENTRY && state.countChanges(scope) > maxScopeCount) {
@@ -248,7 +253,11 @@ final class CacheUpdater {
                     ? entry.state.withoutPendingChanges(transactionId)
                     : entry.state.withCommit(transactionId, commitTimestamp, options);
             boolean isCold = commitTimestamp - state.baseTimestamp() > COLD_RETENTION_COUNT * retention;
-            putAndScheduleMerge(entry, isCold ? state.mergeChanges(getEarlyMergeTimestamp(), options) : state);
+            if (isCold || state.countValueBytes() > MAX_RETAINED_BYTES) {
+                state = state.mergeChanges(
+                        getEarlyMergeTimestamp() - (isCold ? 0 : retention / SHORT_RETENTION_DIVISOR));
+            }
+            putAndScheduleMerge(entry, state);
         }
     }
 
@@ -265,7 +274,7 @@ final class CacheUpdater {
     }
 
     private void putAndScheduleMerge(OpenEntry entry, CacheEntry state) {
-        if (state.committedCount() > 0) {
+        if (state.findLastCommit() > 0) {
             changedEntries.add(new ChangedEntry(entry, state.findLastCommit()));
         }
         putEntry(entry, state);

@@ -79,7 +79,7 @@ final class CachedRead implements Runnable, BatchLookup.MissListener {
     /** Returns the number of hits among the keys at {@code indexes}, or among all if that is null. */
     private int lookUpKeys(@Nullable IntArrayList indexes) {
         int keyCount = indexes == null ? query.ids().size() : indexes.size();
-        BatchLookup batch = new BatchLookup(query, lane.cache.streams.getCaches(), lane.cache.options, keyCount, this);
+        BatchLookup batch = new BatchLookup(query, lane.cache.streams.getCaches(), keyCount, this);
         for (int key = 0; key < keyCount; key++) {
             batch.addKey(indexes == null ? key : indexes.getInt(key));
         }

@@ -119,8 +119,7 @@ final class EntryTable {
             packEntry(entry, state);
             return;
         }
-        int byteCount =
-                OPEN_ENTRY_BYTES + state.base().length + state.latest().length + state.changes().length * CHANGE_BYTES;
+        int byteCount = OPEN_ENTRY_BYTES + state.countValueBytes() + state.changes().length * CHANGE_BYTES;
         if (openBytes + byteCount - entry.chargedBytes > capacityBytes / 4
                 || (!entry.isOpen() && --entry.credit <= 0)) {
             removeEntry(entry.tag);

@@ -120,7 +120,6 @@ final class CacheFixture {
         BatchLookup batch = new BatchLookup(
                 new BatchLookup.Query(lookup, ids, SLOTS, 0, timestamp),
                 new PartitionCache[] {cache},
-                options,
                 1,
                 (_, miss, _) -> outcome[0] = miss);
         batch.addKey(0);

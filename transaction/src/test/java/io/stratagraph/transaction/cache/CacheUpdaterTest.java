@@ -111,6 +111,22 @@ class CacheUpdaterTest {
     }
 
     @Test
+    void servesNoOrderedQueryOnceAValueOfAnotherTypeLiesPastTheEnd() {
+        EdgeKey key = new EdgeKey(VERTEX, LABEL, ElementId.of(1), ElementId.of(1), false);
+        List<EdgeRecord> first = List.of(new EdgeRecord(key, Map.of(KEY, 5L)));
+        fixture.finishListFill(fixture.beginListFill(VERTEX, LABEL), LABEL, first, true, 10);
+        EdgeKey otherKey = new EdgeKey(VERTEX, LABEL, ElementId.of(1), ElementId.of(2), false);
+        fixture.lock(1, 20, new Mutation.AddEdge(Direction.OUT, new EdgeRecord(otherKey, Map.of(KEY, 6.0))));
+        fixture.release(1, 20);
+        fixture.close(30);
+        AdjacencyQuery newest = new AdjacencyQuery(
+                Direction.OUT, List.of(LABEL), null, List.of(), NEWEST_FIRST, 1, AdjacencyQuery.Output.EDGES, null);
+
+        assertThat(fixture.lookUpEdges(VERTEX, newest, 15).value()).isEqualTo(first);
+        assertThat(fixture.lookUpEdges(VERTEX, newest, 30).outcome()).isNotEqualTo(Outcome.HIT);
+    }
+
+    @Test
     void discardsAFillWhoseEntryWasRemoved() {
         OpenEntry entry = fixture.beginRowFill(VERTEX);
         fixture.lock(1, 11, setValue(KEY, "x".repeat(4_000)));

@@ -23,6 +23,7 @@ import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.cluster.ReadPolicy;
 import io.stratagraph.protocol.stream.StreamMethods;
+import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.simulation.SimulatedMessage;
 import io.stratagraph.simulation.SimulatedNode;
@@ -236,6 +237,34 @@ class FrontCacheTest {
         assertThat(keyReadCount).isEqualTo(2);
     }
 
+    /** The late vote raises the commit above a scan that would start while the write is locked. */
+    @Test
+    void addsAWriteThatWasLockedBeforeAFilterToIt() {
+        startCluster();
+        warmUp(readValue(vertex));
+        warmUp(readValue(remote));
+        List<SimulatedMessage> prepares = new ArrayList<>();
+        Cancellable delay = simulation
+                .getNetwork()
+                .addInterceptor(message -> message.isRequest()
+                        && message.getMethod().id() == TransactionMethods.PREPARE.id()
+                        && message.getTarget().equals(findLeader(1).getMachine())
+                        && prepares.add(message));
+        CompletableFuture<Boolean> commit = startWrite(transaction ->
+                List.of(vertex, remote).forEach(id -> transaction.setProperty(id, KEY, List.of(PropertyValue.of(7L)))));
+        simulation.runFor(Duration.ofMillis(20));
+        List<ElementId> absentIds = List.of(ElementId.of(1), ElementId.of(2));
+        warmUp(listMatches(absentIds, 7L));
+        assertThat(commit).isNotDone();
+
+        delay.cancel();
+        prepares.forEach(SimulatedMessage::deliver);
+        simulation.await(commit);
+        warmUp(listMatches(absentIds, 7L));
+
+        assertThat(read(listMatches(List.of(vertex), 7L))).isEqualTo(List.of(vertex));
+    }
+
     @Test
     void removesADroppedVertexWithoutAFurtherRequest() {
         startCluster();
@@ -379,12 +408,15 @@ class FrontCacheTest {
 
     /** Also waits until the participants have the decision. */
     private void write(Consumer<GraphTransaction> body) {
-        simulation.await(writer.call(
-                front -> front.transactions().runWrite(front.getDeadlineNanos(TIMEOUT), transaction -> {
-                    body.accept(transaction);
-                    return CompletableFuture.completedFuture(true);
-                })));
+        simulation.await(startWrite(body));
         simulation.runFor(Duration.ofMillis(10));
+    }
+
+    private CompletableFuture<Boolean> startWrite(Consumer<GraphTransaction> body) {
+        return writer.call(front -> front.transactions().runWrite(front.getDeadlineNanos(TIMEOUT), transaction -> {
+            body.accept(transaction);
+            return CompletableFuture.completedFuture(true);
+        }));
     }
 
     private static Function<Snapshot, CompletableFuture<Object>> readValue(ElementId id) {
