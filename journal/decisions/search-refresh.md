@@ -3,12 +3,13 @@
 **Problem.** A write that searched a non-unique index prepared in every partition. An upsert by phone therefore sent as many prepares as the
 cluster has partitions, and depended on every leader for the whole commit. Splits would make that worse with each step.
 
-**Decision.** With `--search-refresh`, the write prepares only its keys, repeats its searches at the commit timestamp, and commits at a witness
-([Transactions](../../docs/transactions.md#search-refresh)). The switch stays off until a fault test by somebody who did not write the protocol has passed.
+**Decision.** The write prepares only its keys, repeats its searches at the commit timestamp, and commits at a witness
+([Transactions](../../docs/transactions.md#search-refresh)). It was behind the switch `--search-refresh` until an independent fault test had passed:
+14,800 searching writes, replayed in the order of the change feed, under power cuts, paused index nodes, cut links, and old and empty disks. The switch had no other use, and is deleted.
 
 Votes per upsert, with 32 in flight on three storage nodes. The host was overloaded, so only the counts are evidence. No request failed.
 
-| Partitions | By id | By unique value | By phone, with the switch |
+| Partitions | By id | By unique value | By phone |
 | --- | --- | --- | --- |
 | 6 | 1.0 | 1.8 | 6.0, below the threshold |
 | 24 | 1.0 | 2.0 | 3.0 |

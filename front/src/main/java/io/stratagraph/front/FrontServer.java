@@ -19,6 +19,7 @@ import io.stratagraph.protocol.storage.LabelCounts;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.net.NettyLoop;
 import io.stratagraph.runtime.process.NettyRuntime;
+import io.stratagraph.transaction.SearchRefreshPolicy;
 import io.stratagraph.transaction.TransactionManager;
 import io.stratagraph.transaction.cache.FrontCache;
 import io.stratagraph.transaction.expiry.ExpiryOptions;
@@ -118,7 +119,7 @@ public final class FrontServer implements AutoCloseable {
             }
         }
         TransactionManager transactions = new TransactionManager(
-                runtime, view, options.forwardsIntents(), options.readPolicy(), options.searchRefreshPolicy());
+                runtime, view, options.forwardsIntents(), options.readPolicy(), SearchRefreshPolicy.LARGE_CLUSTERS);
         if (cache != null) {
             transactions.setCache(cache.createReader(runtime.getLoop(), view));
         }

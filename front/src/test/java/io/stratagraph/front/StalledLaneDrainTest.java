@@ -14,7 +14,6 @@ import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.process.NettyRuntime;
 import io.stratagraph.runtime.process.ProcessRuntime;
 import io.stratagraph.runtime.process.RuntimeOptions;
-import io.stratagraph.transaction.SearchRefreshPolicy;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -80,8 +79,7 @@ class StalledLaneDrainTest {
                         ServerOptions.DEFAULT_SLOW_QUERY_THRESHOLD,
                         ServerOptions.DEFAULT_MAX_CONNECTIONS,
                         false,
-                        ReadPolicy.LEADER,
-                        SearchRefreshPolicy.OFF));
+                        ReadPolicy.LEADER));
         server.start(CompletableFuture.completedFuture(null));
         return server;
     }

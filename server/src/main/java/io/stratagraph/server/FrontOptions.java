@@ -3,7 +3,6 @@ package io.stratagraph.server;
 import io.stratagraph.front.server.ServerOptions;
 import io.stratagraph.front.server.access.AccessOptions;
 import io.stratagraph.protocol.cluster.ReadPolicy;
-import io.stratagraph.transaction.SearchRefreshPolicy;
 import io.stratagraph.transaction.cache.CacheOptions;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -41,16 +40,6 @@ final class FrontOptions {
             names = "--forward-intents",
             description = "Send each commit's index updates to the index replicas ahead of their own pull.")
     private boolean forwardsIntents;
-
-    /**
-     * A write that searched a non-unique index then votes in the partitions of its keys and one more, instead of in all. Off because the
-     * protocol is new, and no independent fault test has attacked it yet. Turn it on above 16 partitions, if such writes are frequent.
-     * See journal/decisions/search-refresh.md.
-     */
-    @Option(
-            names = "--search-refresh",
-            description = "Validate the index searches of a write by repeating them, instead of in every partition.")
-    private boolean refreshesSearches;
 
     /** {@link ReadPolicy#ZONE} says what it gains and costs. */
     @Option(
@@ -91,7 +80,6 @@ final class FrontOptions {
                 Duration.ofMillis(slowQueryMillis),
                 maxConnections,
                 forwardsIntents,
-                readPolicy,
-                refreshesSearches ? SearchRefreshPolicy.LARGE_CLUSTERS : SearchRefreshPolicy.OFF);
+                readPolicy);
     }
 }

@@ -32,8 +32,7 @@ public final class ShapeOptions {
     @Option(
             names = "--partitions",
             paramLabel = "N",
-            description =
-                    "Partitions, fixed for the cluster's life (default: 1 per storage loop, at least 2 per storage node).")
+            description = "Partitions of a new cluster (default: 1 per storage loop, at least 2 per storage node).")
     private @Nullable Integer partitionCount;
 
     public int getStorageCount() {

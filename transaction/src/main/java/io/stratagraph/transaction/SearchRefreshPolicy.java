@@ -2,6 +2,7 @@ package io.stratagraph.transaction;
 
 /** When a write repeats its index searches at its commit timestamp, instead of making every partition a participant. */
 public enum SearchRefreshPolicy {
+    /** For tests, in which both protocols must meet in a large cluster. */
     OFF(Integer.MAX_VALUE),
 
     /** Where that saves enough prepares to pay for a second search and a second replication round. */

@@ -80,7 +80,7 @@ final class PlacementAdvice {
         int replicaCount = map.slots().getServingCount() * map.replicaCount();
         if (map.isPlaced() && nodeCount > replicaCount) {
             notices.add(
-                    "%d of the %d storage nodes must stay empty, because the %d partitions have only %d replicas. To use them, restore a backup into a cluster with more --partitions."
+                    "%d of the %d storage nodes must stay empty, because the %d partitions have only %d replicas. They get data once partitions are split, automatically or with `cluster split`."
                             .formatted(
                                     nodeCount - replicaCount,
                                     nodeCount,

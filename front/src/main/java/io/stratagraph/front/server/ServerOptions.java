@@ -2,7 +2,6 @@ package io.stratagraph.front.server;
 
 import io.stratagraph.front.server.access.AccessOptions;
 import io.stratagraph.protocol.cluster.ReadPolicy;
-import io.stratagraph.transaction.SearchRefreshPolicy;
 import java.time.Duration;
 
 /**
@@ -21,8 +20,7 @@ public record ServerOptions(
         Duration slowQueryThreshold,
         int maxConnections,
         boolean forwardsIntents,
-        ReadPolicy readPolicy,
-        SearchRefreshPolicy searchRefreshPolicy) {
+        ReadPolicy readPolicy) {
 
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
     public static final Duration DEFAULT_SLOW_QUERY_THRESHOLD = Duration.ofSeconds(1);

@@ -25,7 +25,6 @@ import io.stratagraph.runtime.process.ProcessRuntime;
 import io.stratagraph.runtime.process.RuntimeOptions;
 import io.stratagraph.storage.StorageNode;
 import io.stratagraph.storage.partition.state.PartitionOptions;
-import io.stratagraph.transaction.SearchRefreshPolicy;
 import io.stratagraph.transaction.cache.CacheOptions;
 import io.stratagraph.transaction.cache.FrontCache;
 import java.io.IOException;
@@ -155,8 +154,7 @@ final class PrivateCluster implements AutoCloseable {
                 ServerOptions.DEFAULT_SLOW_QUERY_THRESHOLD,
                 ServerOptions.DEFAULT_MAX_CONNECTIONS,
                 false,
-                ReadPolicy.LEADER,
-                SearchRefreshPolicy.OFF);
+                ReadPolicy.LEADER);
         NodeConfig config = createConfig(name, NodeRole.FRONT, FREE_PORT);
         List<NettyRuntime> loops =
                 process.createRuntime(name, null, hasFrontCache ? 2 : 1).getLoopRuntimes();

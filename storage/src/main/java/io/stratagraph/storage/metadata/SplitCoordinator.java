@@ -285,7 +285,11 @@ public final class SplitCoordinator implements AutoCloseable {
         Optional<Integer> wide = memberNames.isEmpty() ? Optional.empty() : planner.findWidePartition();
         Optional<Integer> due = wide.or(() -> usage.findLargePartition(map, policy.maxPartitionBytes()));
         String obstacle = findObstacle(status);
-        leader.getPlacement().setSplitDue(wide.isPresent() && obstacle == null && cancellationCount == 0 && !isBlocked);
+        leader.getPlacement()
+                .setSplitDue(wide.isPresent()
+                        && (obstacle == null || SplitRules.hasTransfer(map))
+                        && cancellationCount == 0
+                        && !isBlocked);
         if (due.isEmpty() || SplitRules.hasTransfer(map)) {
             notice = null;
             isBlocked = false;

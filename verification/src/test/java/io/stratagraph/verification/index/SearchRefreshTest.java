@@ -53,7 +53,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Writes that repeat their searches at the commit timestamp. Vertex n has the value n, and {@code other} has the switch off. */
+/** Writes that repeat their searches at the commit timestamp. Vertex n has the value n, and {@code other} never does. */
 class SearchRefreshTest {
     private static final int PARTITION_COUNT = 24;
     private static final int VERTEX_COUNT = 100;

@@ -169,11 +169,12 @@ final class TransferDriver {
                     freezeNanos = loop.getNanos();
                     return logStep(new SplitStep.Freeze(timestamp + FROZEN_LEASE_LENGTH), Phase.FROZEN);
                 })
-                .thenCompose(
-                        _ -> waitUntil(() -> state.getPreparedTransactions().isEmpty()
-                                || loop.getNanos() - freezeNanos > DRAIN_TIMEOUT_NANOS))
-                .thenCompose(_ ->
-                        state.getPreparedTransactions().isEmpty() ? activateTargets(replay) : postponeHandover(replay));
+                .thenCompose(_ -> waitUntil(() -> isDrained() || loop.getNanos() - freezeNanos > DRAIN_TIMEOUT_NANOS))
+                .thenCompose(_ -> isDrained() ? activateTargets(replay) : postponeHandover(replay));
+    }
+
+    private boolean isDrained() {
+        return state.getPreparedTransactions().isEmpty();
     }
 
     private CompletableFuture<Void> postponeHandover(CommitReplay replay) {

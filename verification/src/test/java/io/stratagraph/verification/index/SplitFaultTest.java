@@ -1,0 +1,300 @@
+package io.stratagraph.verification.index;
+
+import static io.stratagraph.verification.index.Front.KEY;
+import static io.stratagraph.verification.index.SplitCluster.OTHER;
+import static io.stratagraph.verification.index.SplitCluster.SOURCE;
+import static io.stratagraph.verification.index.SplitCluster.VERTEX_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.query.Operator;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.ClusterShape;
+import io.stratagraph.protocol.cluster.MajorityRecovery;
+import io.stratagraph.protocol.cluster.MetadataProtocol;
+import io.stratagraph.protocol.transaction.TransactionMethods;
+import io.stratagraph.protocol.transaction.TransactionStatus;
+import io.stratagraph.simulation.LoopConditions;
+import io.stratagraph.simulation.SimulatedNode;
+import io.stratagraph.simulation.Simulation;
+import io.stratagraph.transaction.SearchRefreshPolicy;
+import io.stratagraph.verification.index.IndexCluster.HeldMessages;
+import io.stratagraph.verification.index.SplitCluster.Step;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The executions that each rule of a split's handover prevents. */
+class SplitFaultTest {
+    private enum Victim {
+        SOURCE_LEADER,
+        TARGET_LEADER,
+        METADATA_LEADER,
+        ALL_STORAGE_NODES
+    }
+
+    private SplitCluster splits;
+    private IndexCluster cluster;
+    private Simulation simulation;
+    private Front front;
+    private long vertex;
+
+    static Stream<Arguments> listStepsAndVictims() {
+        return Stream.of(Step.values())
+                .flatMap(step -> Stream.of(Victim.values()).map(victim -> Arguments.of(step, victim)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listStepsAndVictims")
+    void losesNoWriteInAPowerCutDirectlyAfterAStep(Step step, Victim victim) {
+        startCluster();
+        HeldMessages responses =
+                cluster.hold(step.getMethod(), message -> !message.isRequest() && step.matchesCall(message));
+        CompletableFuture<?> split = splits.startSplit(SOURCE);
+        List<Long> ids = splits.listVertexIds(SOURCE, VERTEX_COUNT);
+        List<CompletableFuture<Void>> writes = new ArrayList<>();
+        while (responses.messages().isEmpty()) {
+            writes.add(front.startSet(ids.get(writes.size()), -1L));
+            simulation.runFor(Duration.ofMillis(30));
+        }
+        List<SimulatedNode> victims = switch (victim) {
+            case SOURCE_LEADER -> List.of(cluster.getLeader(SOURCE));
+            case TARGET_LEADER -> List.of(cluster.getLeader(2));
+            case METADATA_LEADER -> List.of(cluster.getLeader(ClusterMap.METADATA_PARTITION));
+            case ALL_STORAGE_NODES -> cluster.storageNodes;
+        };
+        victims.forEach(SimulatedNode::crash);
+        responses.release();
+        cluster.runForSeconds(2);
+        victims.forEach(cluster::startStorageNode);
+        simulation.await(split);
+        cluster.runForSeconds(10);
+
+        assertThat(writes).allMatch(CompletableFuture::isDone);
+        assertThat(front.find(-1L))
+                .containsAll(IntStream.range(0, writes.size())
+                        .filter(index -> !writes.get(index).isCompletedExceptionally())
+                        .mapToObj(ids::get)
+                        .toList());
+        front.setAll(VERTEX_COUNT, -2L);
+        assertThat(front.find(-2L)).hasSize(VERTEX_COUNT);
+        splits.assertConsistent();
+    }
+
+    @Test
+    void unresolvedTransactionPostponesTheHandoverAndBlocksOtherWritesForUnderASecond() {
+        startCluster();
+        HeldMessages fences = cluster.hold(TransactionMethods.FENCE, _ -> true);
+        CompletableFuture<?> split = startSplitWithUnresolvedEdge();
+        long otherVertex = splits.listVertexIds(SOURCE, 2).getLast();
+
+        for (long value = 0; value < 100; value++) {
+            long startNanos = simulation.getNanos();
+            front.set(otherVertex, value);
+            assertThat(Duration.ofNanos(simulation.getNanos() - startNanos)).isLessThan(Duration.ofSeconds(1));
+            simulation.runFor(Duration.ofMillis(100));
+        }
+        assertThat(split).isNotDone();
+        fences.release();
+
+        assertThat(simulation.await(split)).isEqualTo(List.of(2, 3));
+        splits.assertConsistent();
+    }
+
+    /** The other participant has missed the decision, and would take a deleted source for an abort. */
+    @Test
+    void sourceKeepsAnOutcomeThatAnotherPartitionLacks() {
+        startCluster();
+        HeldMessages fences = cluster.hold(TransactionMethods.FENCE, _ -> true);
+        cluster.hold(
+                TransactionMethods.RESOLVE,
+                message -> message.decodeRequest().orElseThrow() instanceof TransactionMethods.ResolveRequest request
+                        && request.partition() == OTHER);
+        cluster.addFront(false)
+                .write(transaction ->
+                        transaction.addEdge(SplitCluster.createEdge(vertex, splits.findVertexId(OTHER), 1)));
+        splits.splitPartition(SOURCE);
+
+        cluster.runForSeconds(90);
+        fences.release();
+        cluster.runForSeconds(30);
+
+        splits.assertConsistent();
+        assertThat(splits.fetchSlots().isDeleted(SOURCE)).isTrue();
+    }
+
+    @Test
+    void frozenWitnessRefusesAConfirmation() {
+        startCluster();
+        Front refreshing = cluster.addFront(false, LoopConditions.DEFAULT, SearchRefreshPolicy.ALWAYS);
+        HeldMessages switches = splits.holdStep(Step.SWITCH);
+        splits.startSplit(SOURCE);
+        splits.waitForMessage(switches);
+        HeldMessages responses = cluster.hold(TransactionMethods.CONFIRM, message -> !message.isRequest());
+        VertexQuery query = Front.createQuery(PropertyFilter.of(KEY, Operator.EQ, -1L));
+        CompletableFuture<?> write = refreshing.startTransaction(transaction -> Front.search(
+                        transaction, reader -> reader.planSearch(query), 1)
+                .thenRun(() -> transaction.setProperty(
+                        ElementId.of(splits.findVertexId(OTHER)), KEY, Front.toProperties(-2L))));
+
+        splits.waitForMessage(responses);
+        assertThat(responses.messages().getFirst().decodeBody().orElseThrow())
+                .isInstanceOf(TransactionStatus.Aborted.class);
+        responses.release();
+        switches.release();
+        simulation.await(write);
+        assertThat(front.find(-2L)).hasSize(1);
+    }
+
+    /** Neither the index nodes nor the source learn of the switch, so only the source's lease can keep a search from missing the write. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void searchWithAStaleMapFindsAWriteToATarget(boolean renewsLease) {
+        SimulatedNode sourceLeader = startClusterWithSeparateSourceLeader();
+        Front writer = cluster.addFront(false);
+        HeldMessages switches = splits.holdStep(Step.SWITCH);
+        splits.startSplit(SOURCE);
+        splits.waitForMessage(switches);
+        HeldMessages maps = cluster.hold(
+                MetadataProtocol.GET_TIMESTAMP,
+                message -> message.isRequest()
+                        && (cluster.indexNodes.contains(message.getSource())
+                                || message.getSource().equals(sourceLeader)));
+        switches.release();
+        simulation.runFor(Duration.ofMillis(50));
+        writer.set(vertex, -1L);
+        if (renewsLease) {
+            writer.startFind(-1L);
+            simulation.runFor(Duration.ofMillis(50));
+        }
+
+        CompletableFuture<List<Long>> found = writer.startFind(-1L);
+        simulation.runFor(Duration.ofMillis(100));
+        maps.release();
+
+        assertThat(simulation.await(found)).containsExactly(vertex);
+    }
+
+    @Test
+    void indexReplicaAppliesTheSourceToItsEndBeforeTheTargets() {
+        startCluster();
+        cluster.runForSeconds(30);
+        cluster.indexNodes.forEach(SimulatedNode::kill);
+        front.set(vertex, -1L);
+        splits.splitPartition(SOURCE);
+        front.set(vertex, -2L);
+
+        cluster.indexNodes.forEach(cluster::startIndexNode);
+        cluster.runForSeconds(3);
+
+        splits.assertConsistent();
+        assertThat(cluster.indexNodes).allMatch(node -> cluster.getCount(node, "rebuilds") == 0);
+    }
+
+    @Test
+    void indexReplicaThatMissesTheDeletionOfTheSourceRebuilds() {
+        startCluster();
+        cluster.runForSeconds(30);
+        SimulatedNode stopped = cluster.indexNodes.getFirst();
+        stopped.kill();
+        front.set(vertex, -1L);
+        splits.splitPartition(SOURCE);
+        cluster.runForSeconds(80);
+        assertThat(splits.fetchSlots().isDeleted(SOURCE)).isTrue();
+
+        cluster.startIndexNode(stopped);
+        cluster.runForSeconds(3);
+
+        splits.assertConsistent();
+    }
+
+    /** Each partition has one replica. The node returns with its disk from before the freeze, on one side of the handover. */
+    @ParameterizedTest
+    @ValueSource(ints = {SOURCE, 2})
+    void lossOfTheHandoverNeedsConsent(int partition) {
+        splits = new SplitCluster(new ClusterShape(4, 2, 2, 1, 2), SplitCluster.createSchema());
+        bindFields();
+        HeldMessages replay = splits.holdStep(Step.REPLAY);
+        CompletableFuture<?> split = splits.startSplit(SOURCE);
+        splits.waitForMessage(replay);
+        front.run(front.view::getTimestamp);
+        SimulatedNode node = findReplica(partition);
+        SimulatedNode.DiskImage oldDisk = node.captureDisk();
+        front.setAll(VERTEX_COUNT, -1L);
+        replay.release();
+        simulation.await(split);
+        cluster.runForSeconds(2);
+
+        node.crash();
+        node.restoreDisk(oldDisk);
+        cluster.startStorageNode(node);
+        cluster.runForSeconds(10);
+
+        List<Integer> lostPartitions = pollRecovery(List.of()).listLostPartitions();
+        assertThat(lostPartitions).contains(partition);
+        pollRecovery(lostPartitions);
+        cluster.runForSeconds(10);
+        assertThat(splits.fetchSlots().isDeleted(SOURCE)).isTrue();
+        front.setAll(VERTEX_COUNT, -2L);
+        assertThat(front.find(-2L)).hasSize(VERTEX_COUNT);
+        splits.assertConsistent();
+    }
+
+    private SimulatedNode findReplica(int partition) {
+        String name = front.view.getMap().listReplicas(partition).getFirst();
+        return cluster.storageNodes.stream()
+                .filter(node -> node.getName().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private MajorityRecovery.Progress pollRecovery(List<Integer> acceptedPartitions) {
+        return front.run(() -> front.view
+                .createMajorityRecovery()
+                .poll(new MajorityRecovery.Request(List.of(), acceptedPartitions, 0)));
+    }
+
+    private CompletableFuture<List<Integer>> startSplitWithUnresolvedEdge() {
+        HeldMessages replay = splits.holdStep(Step.REPLAY);
+        CompletableFuture<List<Integer>> split = splits.startSplit(SOURCE);
+        splits.waitForMessage(replay);
+        cluster.hold(TransactionMethods.RESOLVE, _ -> true);
+        cluster.addFront(false)
+                .write(transaction ->
+                        transaction.addEdge(SplitCluster.createEdge(vertex, splits.findVertexId(OTHER), 1)));
+        replay.release();
+        return split;
+    }
+
+    private void startCluster() {
+        splits = new SplitCluster(SplitCluster.createSchema());
+        bindFields();
+    }
+
+    /** Returns the leader of the source, and makes {@link #vertex} one whose target has another leader. */
+    private SimulatedNode startClusterWithSeparateSourceLeader() {
+        startCluster();
+        vertex = splits.listVertexIds(SOURCE, VERTEX_COUNT).stream()
+                .filter(id -> ElementId.of(id).getSlot() >= 49_152)
+                .findFirst()
+                .orElseThrow();
+        return cluster.getLeader(SOURCE);
+    }
+
+    private void bindFields() {
+        cluster = splits.cluster;
+        simulation = splits.simulation;
+        front = splits.front;
+        vertex = splits.findVertexId(SOURCE);
+    }
+}
