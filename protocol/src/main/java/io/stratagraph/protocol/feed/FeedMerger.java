@@ -99,12 +99,21 @@ public final class FeedMerger {
     public CompletableFuture<Page> readPage(FeedCursor cursor, int maxByteCount, long deadlineNanos) {
         int pullBytes = maxByteCount / Math.max(1, view.getMap().slots().getServingCount());
         return callAllLeaders(
+                        getPullTimestamp(cursor),
                         FeedMethods.PULL,
                         read -> new PullRequest(read, cursor, pullBytes),
                         PullResponse::redirect,
                         true,
                         deadlineNanos)
                 .thenApply(round -> mergeResponses(cursor, round));
+    }
+
+    /** A poll leaves the lag of the stable timestamp as it is, unless the cursor is the start of a log and so may be above that. */
+    private CompletableFuture<Long> getPullTimestamp(FeedCursor cursor) {
+        return view.getReadTimestamp()
+                .thenCompose(timestamp -> timestamp >= cursor.version().commitTimestamp()
+                        ? CompletableFuture.completedFuture(timestamp)
+                        : view.getSnapshotTimestamp());
     }
 
     private static Page mergeResponses(FeedCursor cursor, Round<PullResponse> round) {
@@ -137,6 +146,7 @@ public final class FeedMerger {
     private CompletableFuture<Round<BoundsResponse>> fetchBounds(
             long epochMillis, boolean requiresFeed, long deadlineNanos) {
         return callAllLeaders(
+                view.getSnapshotTimestamp(),
                 FeedMethods.GET_BOUNDS,
                 read -> new BoundsRequest(read, epochMillis),
                 BoundsResponse::redirect,
@@ -145,12 +155,13 @@ public final class FeedMerger {
     }
 
     private <Q, R> CompletableFuture<Round<R>> callAllLeaders(
+            CompletableFuture<Long> readTimestamp,
             RpcMethod<Q, R> method,
             Function<Read, Q> requestFactory,
             Function<R, @Nullable Redirect> redirectOf,
             boolean requiresFeed,
             long deadlineNanos) {
-        return view.getSnapshotTimestamp().thenCompose(timestamp -> {
+        return readTimestamp.thenCompose(timestamp -> {
             ClusterMap map = view.getMap();
             if (!map.isPlaced()) {
                 throw StratagraphException.retryable("The cluster has no partitions yet");

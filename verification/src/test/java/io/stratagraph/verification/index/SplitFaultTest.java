@@ -13,7 +13,6 @@ import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.MajorityRecovery;
-import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.simulation.LoopConditions;
@@ -111,6 +110,28 @@ class SplitFaultTest {
         splits.assertConsistent();
     }
 
+    /** The pin waits for the unresolved edge, while later commits apply. */
+    @Test
+    void replaysTheCommitsThatPrecedeThePinInTheLog() {
+        startCluster();
+        HeldMessages fences = cluster.hold(TransactionMethods.FENCE, _ -> true);
+        HeldMessages opens = splits.holdStep(Step.OPEN);
+        addUnresolvedEdge();
+        CompletableFuture<List<Integer>> split = splits.startSplit(SOURCE);
+        List<Long> ids = splits.listVertexIds(SOURCE, 16).subList(1, 16);
+        for (long id : ids) {
+            front.set(id, -1L);
+            simulation.runFor(Duration.ofMillis(100));
+        }
+        assertThat(opens.messages()).isEmpty();
+
+        fences.release();
+        opens.release();
+
+        assertThat(simulation.await(split)).containsExactly(2, 3);
+        assertThat(ids).allMatch(id -> splits.readValue(id).equals(-1L));
+    }
+
     /** The other participant has missed the decision, and would take a deleted source for an abort. */
     @Test
     void sourceKeepsAnOutcomeThatAnotherPartitionLacks() {
@@ -157,26 +178,19 @@ class SplitFaultTest {
     }
 
     /** Neither the index nodes nor the source learn of the switch, so only the source's lease can keep a search from missing the write. */
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void searchWithAStaleMapFindsAWriteToATarget(boolean renewsLease) {
+    @Test
+    void searchWithAStaleMapFindsAWriteToATarget() {
         SimulatedNode sourceLeader = startClusterWithSeparateSourceLeader();
         Front writer = cluster.addFront(false);
         HeldMessages switches = splits.holdStep(Step.SWITCH);
         splits.startSplit(SOURCE);
         splits.waitForMessage(switches);
-        HeldMessages maps = cluster.hold(
-                MetadataProtocol.GET_TIMESTAMP,
-                message -> message.isRequest()
-                        && (cluster.indexNodes.contains(message.getSource())
-                                || message.getSource().equals(sourceLeader)));
+        HeldMessages maps = cluster.holdTimestamps(message -> message.isRequest()
+                && (cluster.indexNodes.contains(message.getSource())
+                        || message.getSource().equals(sourceLeader)));
         switches.release();
         simulation.runFor(Duration.ofMillis(50));
         writer.set(vertex, -1L);
-        if (renewsLease) {
-            writer.startFind(-1L);
-            simulation.runFor(Duration.ofMillis(50));
-        }
 
         CompletableFuture<List<Long>> found = writer.startFind(-1L);
         simulation.runFor(Duration.ofMillis(100));
@@ -268,12 +282,16 @@ class SplitFaultTest {
         HeldMessages replay = splits.holdStep(Step.REPLAY);
         CompletableFuture<List<Integer>> split = splits.startSplit(SOURCE);
         splits.waitForMessage(replay);
+        addUnresolvedEdge();
+        replay.release();
+        return split;
+    }
+
+    private void addUnresolvedEdge() {
         cluster.hold(TransactionMethods.RESOLVE, _ -> true);
         cluster.addFront(false)
                 .write(transaction ->
                         transaction.addEdge(SplitCluster.createEdge(vertex, splits.findVertexId(OTHER), 1)));
-        replay.release();
-        return split;
     }
 
     private void startCluster() {

@@ -213,7 +213,7 @@ class SplitTest {
         splits.assertConsistent();
     }
 
-    /** If the source had removed the claim, the next use of the key would be planned as its first, and meet the copied expiry. */
+    /** The write finds the key absent in the source, and replaces the copied claim in the target. */
     @Test
     void idempotencyKeyThatExpiresDuringTheCopyStillAppliesAWriteOnce() {
         IdempotencyKey key = IntStream.iterate(0, number -> number + 1)

@@ -120,7 +120,7 @@ public final class PartitionLeader {
      * one is not, which keeps a single repetition in flight.
      */
     private void continueClaimExpiry(Command.RaiseWatermark applied) {
-        if (applied.timestamp() == proposedWatermark && term.state.mayExpireClaims(proposedWatermark)) {
+        if (applied.timestamp() == proposedWatermark && term.state.getGraph().mayHaveExpiredClaims(proposedWatermark)) {
             term.batcher.append(applied);
         }
     }
@@ -174,7 +174,7 @@ public final class PartitionLeader {
     /** Returns a recently issued timestamp if a claim may expire below it, or else 0. Claims must also expire without any write. */
     private long findClaimExpiryTimestamp() {
         if (term.state.getEpochState().getStatus() != RecoveryMethods.Status.SERVING
-                || !term.state.mayExpireClaims(Long.MAX_VALUE)) {
+                || !term.state.getGraph().mayHaveExpiredClaims(Long.MAX_VALUE)) {
             return 0;
         }
         if (term.getNanos() - lastTimestampFetchNanos
@@ -183,7 +183,7 @@ public final class PartitionLeader {
             term.clock.fetchTimestamp();
         }
         long timestamp = term.context.view().getLatestTimestamp();
-        return term.state.mayExpireClaims(timestamp) ? timestamp : 0;
+        return term.state.getGraph().mayHaveExpiredClaims(timestamp) ? timestamp : 0;
     }
 
     public void close() {

@@ -117,9 +117,7 @@ public final class PartitionState implements AutoCloseable {
             }
             case Command.RaiseWatermark watermark -> {
                 lowWatermark = Math.max(lowWatermark, watermark.timestamp());
-                if (!split.isSource()) {
-                    graph.expireClaims(lowWatermark);
-                }
+                graph.expireClaims(lowWatermark);
             }
             case Command.SetSchema change -> {
                 if (change.schema().version() > schema.version()) {
@@ -425,11 +423,6 @@ public final class PartitionState implements AutoCloseable {
 
     public SplitState getSplit() {
         return split;
-    }
-
-    /** Returns whether a watermark at {@code timestamp} may remove a claim. */
-    public boolean mayExpireClaims(long timestamp) {
-        return !split.isSource() && graph.mayHaveExpiredClaims(timestamp);
     }
 
     public EpochState getEpochState() {

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The part of a partition's replicated state that a split changes, in its source and in its targets. It stores nothing until then.
  *
- * <p>Invariant: an activated target has exactly the graph of the frozen source in its slots. The source therefore expires no claim
- * from {@link SplitStep.Begin} on, since its feed log would not show that.
+ * <p>Invariant: an activated target has exactly the graph of the frozen source in its slots, and the claims that the source has expired
+ * meanwhile. A write of a claim that expires is never marked as known free, so it replaces such a one.
  *
  * <p>The freeze and the activation count as one common commit, so a recovery notices if only one of the two partitions has lost its step.
  */

@@ -11,7 +11,7 @@ public sealed interface SplitStep
                 SplitStep.Cancel,
                 SplitStep.Retire,
                 SplitStep.Import {
-    /** Makes the source log its commits for {@code targets}, and stop expiring claims. */
+    /** Makes the source log its commits for {@code targets}. */
     record Begin(List<Integer> targets) implements SplitStep {}
 
     /** Makes the source abort every later prepare and confirmation, and serve no read above {@code leaseTimestamp} or an earlier lease. */
