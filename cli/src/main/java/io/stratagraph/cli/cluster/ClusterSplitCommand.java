@@ -77,7 +77,9 @@ final class ClusterSplitCommand implements Callable<Integer> {
         long deadlineNanos = System.nanoTime() + UNAVAILABLE_TIMEOUT.toNanos();
         while (true) {
             try {
-                return client.call(AdminProtocol.SPLIT_PARTITION, new SplitMethods.SplitRequest(partition, slot));
+                return client.call(
+                        AdminProtocol.SPLIT_PARTITION,
+                        new SplitMethods.SplitRequest(partition, slot == null ? List.of() : List.of(slot)));
             } catch (StratagraphException e) {
                 if (!e.getCode().isTransient() || System.nanoTime() - deadlineNanos > 0) {
                     throw e;

@@ -34,8 +34,8 @@ public final class SplitMethods {
 
     private SplitMethods() {}
 
-    /** {@code slot} is the first of the second target, or null for the middle. */
-    public record SplitRequest(int partition, @Nullable Integer slot) {}
+    /** {@code slots} has the first slot of the second target, or is empty for the middle. */
+    public record SplitRequest(int partition, List<Integer> slots) {}
 
     /**
      * How far a split is.

@@ -119,7 +119,12 @@ public final class SplitCoordinator implements AutoCloseable {
                             .formatted(request.partition()));
         }
         SlotRange slots = entry.slots();
-        int slot = request.slot() == null ? slots.start() + slots.getSlotCount() / 2 : request.slot();
+        if (request.slots().size() > 1) {
+            throw StratagraphException.invalidRequest("Expected at most one of slots=" + request.slots());
+        }
+        int slot = request.slots().isEmpty()
+                ? slots.start() + slots.getSlotCount() / 2
+                : request.slots().getFirst();
         if (slot <= slots.start() || slot >= slots.end()) {
             throw StratagraphException.invalidRequest(
                     "partition=%d has slots=%s and cannot be split at slot=%d, since each part needs a slot"

@@ -48,6 +48,11 @@ record PostingScanServer(PartitionHost host, SnapshotScans scans) {
             throw StratagraphException.retryable("Partition=%d has not finished the change to schemaVersion=%d"
                     .formatted(request.partitionId(), request.schemaVersion()));
         }
+        if (leader.term.state.getSplit().isFrozen()) {
+            // The logs of its targets lack an index that was added after their first writes.
+            throw StratagraphException.retryable(
+                    "Partition=%d is being replaced by a split".formatted(request.partitionId()));
+        }
         if (leader.term.state.hasPartialCommit()) {
             return leader.term.state.waitForPartialCommit().thenCompose(_ -> scanPostings(request, converter));
         }

@@ -155,7 +155,7 @@ final class SplitScenario implements SimulatedNetwork.Interceptor {
                 .thenCompose(_ -> !front.view().getMap().slots().isServing(partition)
                         ? CompletableFuture.completedFuture(null)
                         : ClusterOperations.splitPartition(
-                                        front.view(), new SplitMethods.SplitRequest(partition, null), () -> {})
+                                        front.view(), new SplitMethods.SplitRequest(partition, List.of()), () -> {})
                                 .thenAccept(progress -> {
                                     if (!progress.done()) {
                                         throw StratagraphException.retryable(progress.message());

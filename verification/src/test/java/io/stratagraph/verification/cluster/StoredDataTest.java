@@ -22,6 +22,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.tinkergraph.structure.TinkerGraph;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,6 +95,26 @@ class StoredDataTest {
             cluster.runSuccessfully(
                     "backup", "restore", release.resolve("backup").toString());
             assertWholeGraph(cluster, release);
+        }
+    }
+
+    @Test
+    void splitsTheClusterOfThePreviousReleaseAfterItsUpgrade() throws Exception {
+        Path release = RELEASES.resolve("0.3.0");
+        try (TestCluster cluster = StoredClusters.startCopy(release, directory)) {
+            assertThat(cluster.runCommand("cluster", "split", "--partition=0").errorOutput())
+                    .contains("cluster upgrade finalize");
+            cluster.runSuccessfully("cluster", "upgrade", "finalize");
+
+            assertThat(cluster.runSuccessfully("cluster", "split", "--partition=0"))
+                    .startsWith("Partition 0 is replaced by");
+            assertThat(cluster.runSuccessfully("cluster", "split", "--partition=1", "--at=15000", "--json"))
+                    .contains("\"successors\":[");
+
+            assertIdempotencyKey(cluster, release);
+            waitUntilEmpty(cluster, "g.V('marked')");
+            assertWholeGraph(cluster, release);
+            cluster.runSuccessfully("graph", "verify");
         }
     }
 

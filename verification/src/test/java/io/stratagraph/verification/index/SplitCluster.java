@@ -94,7 +94,8 @@ final class SplitCluster {
 
     /** Polls as {@code cluster split} does, and returns the successors. */
     CompletableFuture<List<Integer>> startSplit(int partition) {
-        return Futures.callOnLoop(operator.getLoop(), () -> pollSplit(new SplitMethods.SplitRequest(partition, null)));
+        return Futures.callOnLoop(
+                operator.getLoop(), () -> pollSplit(new SplitMethods.SplitRequest(partition, List.of())));
     }
 
     List<Integer> splitPartition(int partition) {

@@ -6,16 +6,22 @@ import static io.stratagraph.verification.index.SplitCluster.SOURCE;
 import static io.stratagraph.verification.index.SplitCluster.VERTEX_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stratagraph.front.admin.schema.SchemaStore;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.model.schema.SchemaSpec;
+import io.stratagraph.protocol.admin.ApplyOptions;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.MajorityRecovery;
+import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.simulation.LoopConditions;
+import io.stratagraph.simulation.SimulatedMessage;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.simulation.Simulation;
 import io.stratagraph.transaction.SearchRefreshPolicy;
@@ -35,7 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The executions that each rule of a split's handover prevents. */
 class SplitFaultTest {
-    private enum Victim {
+    enum Victim {
         SOURCE_LEADER,
         TARGET_LEADER,
         METADATA_LEADER,
@@ -213,6 +219,23 @@ class SplitFaultTest {
 
         splits.assertConsistent();
         assertThat(cluster.indexNodes).allMatch(node -> cluster.getCount(node, "rebuilds") == 0);
+    }
+
+    @Test
+    void indexThatIsAddedAfterTheSplitIsNotBuiltFromTheSource() {
+        startCluster();
+        cluster.runForSeconds(2);
+        HeldMessages pulls = cluster.hold(IndexMethods.PULL, SimulatedMessage::isRequest);
+        splits.splitPartition(SOURCE);
+        front.write(transaction -> transaction.setProperty(ElementId.of(vertex), "note", Front.toProperties(1L)));
+        SchemaSpec schema = SplitCluster.createSchema(Front.createIndex("note", IndexType.LONG, false));
+        front.run(() -> new SchemaStore(front.view).apply(schema, ApplyOptions.ALLOW_DROP));
+        cluster.runForSeconds(5);
+
+        pulls.release();
+
+        assertThat(front.applySchema(schema)).isEmpty();
+        splits.assertConsistent();
     }
 
     @Test

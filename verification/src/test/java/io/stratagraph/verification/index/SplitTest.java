@@ -356,7 +356,7 @@ class SplitTest {
 
     private static SplitMethods.SplitProgress requestSplit(Front server, int partition, int slot) {
         return server.run(() -> ClusterOperations.splitPartition(
-                server.view, new SplitMethods.SplitRequest(partition, slot), () -> {}));
+                server.view, new SplitMethods.SplitRequest(partition, List.of(slot)), () -> {}));
     }
 
     private FeedMerger.Page readPage(FeedCursor cursor) {

@@ -94,7 +94,7 @@ class AutomaticSplitTest {
                         "The split of partition \\d+ is postponed: storage3 has \\d MiB of free disk space, and the copy needs \\d MiB there");
 
         full.getMachine().setDiskCapacityBytes(Long.MAX_VALUE);
-        simulation.runFor(Duration.ofSeconds(120));
+        simulation.runFor(Duration.ofMinutes(2));
 
         assertThat(getStatus().partitions()).hasSizeGreaterThan(partitionCount);
         assertThat(getStatus().attention()).isEmpty();
