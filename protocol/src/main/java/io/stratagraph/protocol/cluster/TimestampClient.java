@@ -9,6 +9,7 @@ import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampResponse;
 import io.stratagraph.protocol.cluster.MetadataProtocol.Voter;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.Rpc;
@@ -354,7 +355,7 @@ final class TimestampClient {
             timeoutActions.add(() -> attempt.cancel(false));
             call.whenComplete((response, error) -> {
                 if (error != null) {
-                    attempt.completeExceptionally(error);
+                    attempt.completeExceptionally(Futures.unwrap(error));
                 } else if (!attempt.complete(response) && !batch.isFinished) {
                     addReply(nodeName, isForwarded, response);
                 }
