@@ -31,20 +31,30 @@ final class ConsecutiveIdSource implements OrderedSource {
     private final Scope scope;
     private final SearchStep search;
     private final int step;
-    private long nextId;
+    /** No later id is a match. */
+private final long lastId;
+
+private long nextId;
     private long readCount;
     private long hitCount;
     private @Nullable Page<Object> scan;
 
-    ConsecutiveIdSource(Scope scope, SearchStep search, long firstId, boolean descending) {
+    private ConsecutiveIdSource(Scope scope, SearchStep search, long firstId, long lastId, boolean descending) { this.lastId = lastId;
         this.scope = scope;
         this.search = search;
         this.nextId = firstId;
         this.step = descending ? -1 : 1;
     }
 
-    /** Returns an id before which, in the given direction, none passes all {@code idTests}, or null without one. */
-    static @Nullable Long findFirstId(List<P<Object>> idTests, boolean descending) {
+    /** Returns null unless {@code idTests} have an integer bound at the start of the order. */
+static @Nullable OrderedSource tryCreate(Scope scope, SearchStep search, List<P<Object>> idTests, boolean descending) {
+  Long firstId = findFirstId(idTests, descending);
+  long lastId = Objects.requireNonNullElse(findFirstId(idTests, !descending), descending ? Long.MIN_VALUE : Long.MAX_VALUE);
+  return firstId == null ? null : new ConsecutiveIdSource(scope, search, firstId, lastId, descending);
+}
+
+/** Returns an id before which, in the given direction, none passes all {@code idTests}, or null without one. */
+    private static @Nullable Long findFirstId(List<P<Object>> idTests, boolean descending) {
         Operator strict = descending ? Operator.LT : Operator.GT;
         for (P<Object> test : idTests) {
             PropertyFilter filter = PropertyFilters.tryTranslate("", test);
@@ -99,7 +109,7 @@ final class ConsecutiveIdSource implements OrderedSource {
                     List<Object> vertices = search.convertRecords(
                             records.stream().filter(Objects::nonNull).toList());
                     hitCount += vertices.size();
-                    return new Chunk(vertices, ids.getLast().toValue(), true, false);
+                    return new Chunk(vertices, ids.getLast().toValue(), true, Long.compare(nextId, lastId) == step);
                 });
     }
 }

@@ -107,12 +107,11 @@ final class OrderedReadStep implements WindowOperator.Step {
         SearchStep step = createSearchStep(search);
         String key = node.order().key();
         if (key == null) {
-            Long firstId = ConsecutiveIdSource.findFirstId(
-                    search.filter().idTests(), node.order().descending());
+            
             // In g.tx(), only a search fails if its result has changed since the snapshot.
-            return firstId == null || !step.planSearch().isScan() || scope.context.graph.validatesResults()
+            return  !step.planSearch().isScan() || scope.context.graph.validatesResults()
                     ? null
-                    : new ConsecutiveIdSource(scope, step, firstId, node.order().descending());
+                    : ConsecutiveIdSource.tryCreate(scope, step, search.filter().idTests(), node.order().descending());
         }
         VertexSearch ordered = planSearch(step, search);
         if (ordered == null) {

@@ -1,5 +1,6 @@
 package io.stratagraph.query.execution;
 
+import java.util.LinkedHashSet;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.query.execution.batch.PathNode;
 import io.stratagraph.query.execution.batch.Row;
@@ -38,8 +39,20 @@ final class ShortestPathStep implements WindowOperator.Step {
 
     private static final int MAX_TARGET_COUNT = 65_536;
 
+/** The searches of this many rows share round trips. */
+private static final int MAX_WINDOW_SIZE = 64;
+
+/** A search that has visited more vertices waits for the earlier ones, so that one large search is in memory at a time. */
+private static final int MAX_CONCURRENT_VISIT_COUNT = 512;
+
     private final Scope scope;
     private final ShortestPath node;
+
+/** Null unless an index lists the targets. */
+private final @Nullable Search targetSearch;
+
+/** The unfinished searches of the current window, in the order of their rows. */
+private final Set<PathSearch> searches = new LinkedHashSet<>();
 
     /** The first arrival of one side at a vertex, after {@code hopCount} hops. */
     private record Visit(PathNode path, int hopCount) {}
@@ -104,19 +117,22 @@ final class ShortestPathStep implements WindowOperator.Step {
     ShortestPathStep(Scope scope, ShortestPath node) {
         this.scope = scope;
         this.node = node;
-    }
+Search search = Search.ALL.withFilter(node.target());
+this.targetSearch = node.target().findExactIds() != null || new SearchStep(scope, search).planSearch().isScan() ? null : search; }
+
+@Override
+public int getFirstWindowSize(long rowCount) { return Math.clamp(rowCount, 1, MAX_WINDOW_SIZE); }
 
     @Override
-    public int getMaxWindowSize(boolean isDemandBounded) {
-        return 1;
-    }
+    public int getMaxWindowSize(boolean isDemandBounded) { return MAX_WINDOW_SIZE; }
 
     @Override
     public Operator openWindow(TraverserBatch window) {
-        VertexValue source = Values.castValue(window.getValue(0), VertexValue.class, "A step to adjacent elements");
-
-        return Operator.emitOnce(new PathSearch(window, source));
-    }
+        searches.clear();
+for (int row = 0; row < window.size(); row++) {
+ searches.add(new PathSearch(TraverserBatch.of(window.getRow(row)), Values.castValue(window.getValue(row), VertexValue.class, "A step to adjacent elements")));
+}
+return new UnionOperator(searches.stream().map(Operator::emitOnce).toList(), false, true); }
 
     private final class PathSearch implements Operator.BatchTask {
         private final TraverserBatch input;
@@ -146,18 +162,10 @@ final class ShortestPathStep implements WindowOperator.Step {
             knowsTargets = ids != null;
             if (ids != null) {
                 ids.forEach(id -> addTarget(new VertexValue(Objects.requireNonNull(ElementId.tryConvert(id)))));
-            } else {
-                Search search = Search.ALL.withFilter(node.target());
-                boolean hasIndex =
-                        !new SearchStep(searchScope, search).planSearch().isScan();
-                targets = hasIndex
-                        ? Operators.createOperator(
-                                searchScope,
-                                search,
-                                Operator.emitBatch(TraverserBatch.of(scope.context.createStartRow())))
-                        : null;
-            }
-        }
+            } else if (targetSearch != null) {
+targets = Operators.createOperator(searchScope, targetSearch, Operator.emitBatch(TraverserBatch.of(scope.context.createStartRow()))); } }
+
+private boolean mustWait() { return forward.visits.size() + backward.visits.size() > MAX_CONCURRENT_VISIT_COUNT && !searches.iterator().next().equals(this); }
 
         private void addTarget(VertexValue target) {
             if (node.allowsCycle() || !target.equals(source)) {
@@ -171,7 +179,8 @@ final class ShortestPathStep implements WindowOperator.Step {
             while (!knowsTargets
                     && bestPath.isEmpty()
                     && (targetTest != null || (forward.depth < node.maxHopCount() && !forward.hasEnded()))) {
-                boolean listsTargets = targetTest == null
+                if (mustWait()) { return false; }
+boolean listsTargets = targetTest == null
                         && targets != null
                         && backward.frontierSize < Math.min(forward.visits.size(), MAX_TARGET_COUNT);
                 TraverserBatch rows = targetTest != null
@@ -211,7 +220,7 @@ final class ShortestPathStep implements WindowOperator.Step {
                     && !backward.hasEnded()
                     && forward.depth + backward.depth < Math.min(bestHopCount - 1, node.maxHopCount())) {
                 Side side = forward.levelCost <= backward.levelCost ? forward : backward;
-                TraverserBatch rows = side.pollLevel(searchScope);
+                TraverserBatch rows = mustWait() ? null : side.pollLevel(searchScope);
                 if (rows == null) {
                     return null;
                 }
@@ -220,7 +229,7 @@ final class ShortestPathStep implements WindowOperator.Step {
                     visitVertex(side, rows, index);
                 }
             }
-            searchScope.close();
+            searchScope.close(); searches.remove(this);
             return bestPath.isEmpty() ? Operator.END : createResult();
         }
 

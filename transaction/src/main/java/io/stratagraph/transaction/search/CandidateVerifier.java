@@ -79,9 +79,7 @@ final class CandidateVerifier {
     }
 
     private CompletableFuture<List<VertexRecord>> verifyPostings(List<byte[]> postings, boolean readsAll) {
-        if (postings.isEmpty()) {
-            return CompletableFuture.completedFuture(new ArrayList<>());
-        }
+        // Even without postings, the reader ends a search that is past its deadline.
         List<ElementId> ids = postings.stream().map(Postings::getVertexId).toList();
         List<ElementId> distinctIds = List.copyOf(new LinkedHashSet<>(ids));
         return reader.readVertices(distinctIds, query, readsAll).thenApply(vertices -> {

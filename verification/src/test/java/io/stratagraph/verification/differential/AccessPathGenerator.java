@@ -413,8 +413,7 @@ final class AccessPathGenerator {
         if (data.nextChance(60)) {
             hop.simplePath();
         }
-        GraphTraversal traversal = g.V(data.nextVertexId());
-        GraphTraversal walks = switch (data.nextInt(7)) {
+        boolean hasSeveralStarts = data.nextChance(30); GraphTraversal traversal = hasSeveralStarts ? __.start() : g.V(data.nextVertexId()); GraphTraversal walks = switch (data.nextInt(7)) {
             case 0 ->
                 target.apply(traversal
                         .repeat(hop)
@@ -431,9 +430,7 @@ final class AccessPathGenerator {
             case 5 -> traversal.repeat(hop).emit(target.apply(__.start())).times(depth);
             default -> target.apply(traversal.repeat(hop).until(__.loops().is(depth)));
         };
-        return (data.nextChance(30) || data.isForOracle() ? walks : walks.limit(1))
-                .path()
-                .count(Scope.local)
-                .min();
+        GraphTraversal length = (data.nextChance(30) || data.isForOracle() ? walks : walks.limit(1)).path().count(Scope.local).min();
+return hasSeveralStarts ? g.V(nextIds()).local(length) : length;
     }
 }

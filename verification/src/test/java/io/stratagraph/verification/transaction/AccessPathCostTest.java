@@ -131,6 +131,7 @@ class AccessPathCostTest {
             V(0).bothE('paid').where(otherV().has('time')).order().by('time', desc).limit(5).id() | 5
             A.order().by('risk').by(id).id().tail(10)                                             | 10
             A.has(id, gt(8000)).order().by(id).limit(10)                                         | 10
+            A.hasId(between(8000, 8005)).order().by(id).limit(10) | 5
             A.hasId(lt(8000)).order().by(id, desc).limit(10)                                     | 10
             A.or(has('risk', lt(0.5)), has('risk', 0.5).has(id, gt(9000))).order().by('risk', desc).by(id).limit(10)      | 10
             A.has('risk', gte(0.5)).not(has('risk', 0.5).has(id, lte(9000))).order().by('risk').by(id).limit(10)          | 10
@@ -293,8 +294,15 @@ class AccessPathCostTest {
         }
     }
 
-    @Test
-    void testsTheEndOfParallelEdgesOnce() {
+    /** The searches that are far from the target wait for the earlier ones. */
+@Test void searchesFromManyRowsAsFromEach() {
+ String distance = "project('hops').by(repeat(both('knows').dedup()).until(has('flagged', true)).limit(1).path().count(local)).select('hops')";
+ List<Object> separateResults = IntStream.range(7_770, 7_782).boxed().flatMap(id -> runSteps("V(%d).%s".formatted(id, distance)).results().stream()).toList();
+
+ assertThat(runSteps("V(7770..7781)." + distance).results()).hasSize(12).isEqualTo(separateResults);
+}
+
+@Test void testsTheEndOfParallelEdgesOnce() {
         assertCost(
                 "V(0).inE('paid').where(outV().has('account', 'email', 'e888'))",
                 4,
