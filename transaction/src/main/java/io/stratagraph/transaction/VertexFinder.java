@@ -355,8 +355,12 @@ final class VertexFinder {
                 search.indexPlan,
                 source.getTimestamp(),
                 query.propertyKeys(),
-                (ids, verification, readsAll) -> Futures.callSafely(() -> { source.getContext().throwIfCancelled();
- return readsAll ? source.readVertices(ids, verification) : source.readLeadingVertices(ids, verification); }));
+                (ids, verification, readsAll) -> Futures.callSafely(() -> {
+                    source.getContext().throwIfCancelled();
+                    return readsAll
+                            ? source.readVertices(ids, verification)
+                            : source.readLeadingVertices(ids, verification);
+                }));
         return readIndexPage(cursor, expectedCount, search.pageSizes);
     }
 

@@ -32,14 +32,15 @@ final class ConsecutiveIdSource implements OrderedSource {
     private final SearchStep search;
     private final int step;
     /** No later id is a match. */
-private final long lastId;
+    private final long lastId;
 
-private long nextId;
+    private long nextId;
     private long readCount;
     private long hitCount;
     private @Nullable Page<Object> scan;
 
-    private ConsecutiveIdSource(Scope scope, SearchStep search, long firstId, long lastId, boolean descending) { this.lastId = lastId;
+    private ConsecutiveIdSource(Scope scope, SearchStep search, long firstId, long lastId, boolean descending) {
+        this.lastId = lastId;
         this.scope = scope;
         this.search = search;
         this.nextId = firstId;
@@ -47,13 +48,15 @@ private long nextId;
     }
 
     /** Returns null unless {@code idTests} have an integer bound at the start of the order. */
-static @Nullable OrderedSource tryCreate(Scope scope, SearchStep search, List<P<Object>> idTests, boolean descending) {
-  Long firstId = findFirstId(idTests, descending);
-  long lastId = Objects.requireNonNullElse(findFirstId(idTests, !descending), descending ? Long.MIN_VALUE : Long.MAX_VALUE);
-  return firstId == null ? null : new ConsecutiveIdSource(scope, search, firstId, lastId, descending);
-}
+    static @Nullable OrderedSource tryCreate(
+            Scope scope, SearchStep search, List<P<Object>> idTests, boolean descending) {
+        Long firstId = findFirstId(idTests, descending);
+        long lastId = Objects.requireNonNullElse(
+                findFirstId(idTests, !descending), descending ? Long.MIN_VALUE : Long.MAX_VALUE);
+        return firstId == null ? null : new ConsecutiveIdSource(scope, search, firstId, lastId, descending);
+    }
 
-/** Returns an id before which, in the given direction, none passes all {@code idTests}, or null without one. */
+    /** Returns an id before which, in the given direction, none passes all {@code idTests}, or null without one. */
     private static @Nullable Long findFirstId(List<P<Object>> idTests, boolean descending) {
         Operator strict = descending ? Operator.LT : Operator.GT;
         for (P<Object> test : idTests) {

@@ -7,6 +7,7 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.RecordSizes;
 import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.Disjunction;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.value.GremlinValues;
@@ -29,6 +30,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -61,8 +64,11 @@ final class CorrelatedSearchStep implements WindowOperator.Step {
         this.scope = scope;
         this.node = node;
         this.reader = scope.context.transaction.getReader();
+        Predicate<Correlation> isServed = correlation -> correlation.key() == null || hasIndex(correlation.key());
+        boolean servesAlternatives =
+                node.correlations().stream().filter(Correlation::isAlternative).allMatch(isServed);
         this.correlations = node.correlations().stream()
-                .filter(correlation -> correlation.key() == null || hasIndex(correlation.key()))
+                .filter(correlation -> correlation.isAlternative() ? servesAlternatives : isServed.test(correlation))
                 .toList();
         List<String> keys = correlations.stream()
                 .map(Correlation::key)
@@ -80,11 +86,7 @@ final class CorrelatedSearchStep implements WindowOperator.Step {
 
     /** Returns a search with the access path of most rows, for {@code explain()}. */
     VertexSearch planTypicalSearch() {
-        return planSearch(correlations.stream()
-                .filter(correlation -> correlation.key() != null)
-                .map(correlation ->
-                        PropertyFilter.of(Objects.requireNonNull(correlation.key()), correlation.operator(), ""))
-                .toList());
+        return Objects.requireNonNull(planRowSearch(_ -> List.of("")));
     }
 
     @Override
@@ -116,27 +118,52 @@ final class CorrelatedSearchStep implements WindowOperator.Step {
     }
 
     private CompletableFuture<Page<Object>> searchRow(LookupOperands operands, int row, long rowCount) {
+        if (correlations.isEmpty()) {
+            return search.findVertices(rowCount);
+        }
+        VertexSearch rowSearch = planRowSearch(index -> operands.findValues(index, row));
+        return rowSearch == null
+                ? CompletableFuture.completedFuture(Page.ofLast(List.of()))
+                : search.runSearch(rowSearch, rowCount);
+    }
+
+    /** Returns the search for the values of each correlation, which may be unknown, or null if no vertex can pass. */
+    private @Nullable VertexSearch planRowSearch(IntFunction<@Nullable Collection<?>> valuesByIndex) {
         List<PropertyFilter> filters = new ArrayList<>();
+        List<Disjunction.Alternative> alternatives = new ArrayList<>();
         for (int index = 0; index < correlations.size(); index++) {
             Correlation correlation = correlations.get(index);
-            Collection<?> values = operands.findValues(index, row);
-            if (values != null && values.isEmpty()) {
-                return CompletableFuture.completedFuture(Page.ofLast(List.of()));
+            Collection<?> values = valuesByIndex.apply(index);
+            boolean isUnsatisfiable = values != null && values.isEmpty();
+            if (!correlation.isAlternative() && isUnsatisfiable) {
+                return null;
             }
-            if (correlation.key() != null
-                    && values != null
-                    && values.stream().allMatch(CorrelatedSearchStep::isComparable)) {
-                if (values.size() == 1) {
-                    filters.add(PropertyFilter.of(
-                            correlation.key(),
-                            correlation.operator(),
-                            values.iterator().next()));
-                } else if (correlation.operator() == EQ) {
-                    filters.add(PropertyFilter.of(correlation.key(), WITHIN, List.copyOf(values)));
-                }
+            if (!correlation.isAlternative()) {
+                filters.addAll(createFilters(correlation, values));
+            } else if (!isUnsatisfiable) {
+                alternatives.add(new Disjunction.Alternative(List.of(), createFilters(correlation, values), List.of()));
             }
         }
-        return filters.isEmpty() ? search.findVertices(rowCount) : search.runSearch(planSearch(filters), rowCount);
+        if (alternatives.isEmpty()) {
+            return correlations.stream().anyMatch(Correlation::isAlternative) ? null : planSearch(filters, List.of());
+        }
+        return planSearch(filters, List.of(new Disjunction(alternatives)));
+    }
+
+    /** Returns one filter, or none if none stands for {@code values}. Only equality has several values. */
+    private static List<PropertyFilter> createFilters(Correlation correlation, @Nullable Collection<?> values) {
+        if (correlation.key() == null
+                || values == null
+                || !values.stream().allMatch(CorrelatedSearchStep::isComparable)) {
+            return List.of();
+        }
+        return List.of(
+                values.size() == 1
+                        ? PropertyFilter.of(
+                                correlation.key(),
+                                correlation.operator(),
+                                values.iterator().next())
+                        : PropertyFilter.of(correlation.key(), WITHIN, List.copyOf(values)));
     }
 
     /** The last step label of a pattern takes NaN for equal to itself, and a filter does not. */
@@ -146,19 +173,21 @@ final class CorrelatedSearchStep implements WindowOperator.Step {
                 && GremlinValues.areEqual(value, value);
     }
 
-    private VertexSearch planSearch(List<PropertyFilter> addedFilters) {
+    private VertexSearch planSearch(List<PropertyFilter> addedFilters, List<Disjunction> addedDisjunctions) {
         VertexQuery query = search.getQuery();
         return reader.planSearch(
                 new VertexQuery(
                         query.labels(), Plans.concatenate(query.filters(), addedFilters), true, query.propertyKeys()),
-                node.disjunctions());
+                Plans.concatenate(node.disjunctions(), addedDisjunctions));
     }
 
     /** Returns null, at once or later, unless one read finds the matches of all rows by the correlation at {@code index}. */
     private @Nullable CompletableFuture<@Nullable List<Page<Object>>> trySearchBatch(
             LookupOperands operands, int index, int rowCount) {
         String key = correlations.get(index).key();
-        if (correlations.get(index).operator() != EQ || (key != null && (rowCount == 1 || !isSelective))) {
+        if (correlations.get(index).operator() != EQ
+                || correlations.get(index).isAlternative()
+                || (key != null && (rowCount == 1 || !isSelective))) {
             return null;
         }
         Map<Object, List<Integer>> rowsByValue = new LinkedHashMap<>();
@@ -188,7 +217,8 @@ final class CorrelatedSearchStep implements WindowOperator.Step {
                 .toList();
         List<VertexRecord> hits = new ArrayList<>();
         long[] byteCount = {0};
-        return search.findRecords(planSearch(List.of(PropertyFilter.of(key, WITHIN, members))), 2L * members.size())
+        return search.findRecords(
+                        planSearch(List.of(PropertyFilter.of(key, WITHIN, members)), List.of()), 2L * members.size())
                 .thenCompose(page -> page.visitPages(records -> {
                     hits.addAll(records);
                     byteCount[0] += RecordSizes.estimateRecordBytes(records);

@@ -107,11 +107,12 @@ final class OrderedReadStep implements WindowOperator.Step {
         SearchStep step = createSearchStep(search);
         String key = node.order().key();
         if (key == null) {
-            
+
             // In g.tx(), only a search fails if its result has changed since the snapshot.
-            return  !step.planSearch().isScan() || scope.context.graph.validatesResults()
+            return !step.planSearch().isScan() || scope.context.graph.validatesResults()
                     ? null
-                    : ConsecutiveIdSource.tryCreate(scope, step, search.filter().idTests(), node.order().descending());
+                    : ConsecutiveIdSource.tryCreate(
+                            scope, step, search.filter().idTests(), node.order().descending());
         }
         VertexSearch ordered = planSearch(step, search);
         if (ordered == null) {

@@ -1,6 +1,5 @@
 package io.stratagraph.query.execution;
 
-import java.util.LinkedHashSet;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.query.execution.batch.PathNode;
 import io.stratagraph.query.execution.batch.Row;
@@ -13,6 +12,7 @@ import io.stratagraph.query.plan.value.Values;
 import io.stratagraph.query.plan.value.VertexValue;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,20 +39,20 @@ final class ShortestPathStep implements WindowOperator.Step {
 
     private static final int MAX_TARGET_COUNT = 65_536;
 
-/** The searches of this many rows share round trips. */
-private static final int MAX_WINDOW_SIZE = 64;
+    /** The searches of this many rows share round trips. */
+    private static final int MAX_WINDOW_SIZE = 64;
 
-/** A search that has visited more vertices waits for the earlier ones, so that one large search is in memory at a time. */
-private static final int MAX_CONCURRENT_VISIT_COUNT = 512;
+    /** A search that has visited more vertices waits for the earlier ones, so that one large search is in memory at a time. */
+    private static final int MAX_CONCURRENT_VISIT_COUNT = 512;
 
     private final Scope scope;
     private final ShortestPath node;
 
-/** Null unless an index lists the targets. */
-private final @Nullable Search targetSearch;
+    /** Null unless an index lists the targets. */
+    private final @Nullable Search targetSearch;
 
-/** The unfinished searches of the current window, in the order of their rows. */
-private final Set<PathSearch> searches = new LinkedHashSet<>();
+    /** The unfinished searches of the current window, in the order of their rows. */
+    private final Set<PathSearch> searches = new LinkedHashSet<>();
 
     /** The first arrival of one side at a vertex, after {@code hopCount} hops. */
     private record Visit(PathNode path, int hopCount) {}
@@ -117,22 +117,33 @@ private final Set<PathSearch> searches = new LinkedHashSet<>();
     ShortestPathStep(Scope scope, ShortestPath node) {
         this.scope = scope;
         this.node = node;
-Search search = Search.ALL.withFilter(node.target());
-this.targetSearch = node.target().findExactIds() != null || new SearchStep(scope, search).planSearch().isScan() ? null : search; }
-
-@Override
-public int getFirstWindowSize(long rowCount) { return Math.clamp(rowCount, 1, MAX_WINDOW_SIZE); }
+        Search search = Search.ALL.withFilter(node.target());
+        this.targetSearch = node.target().findExactIds() != null
+                        || new SearchStep(scope, search).planSearch().isScan()
+                ? null
+                : search;
+    }
 
     @Override
-    public int getMaxWindowSize(boolean isDemandBounded) { return MAX_WINDOW_SIZE; }
+    public int getFirstWindowSize(long rowCount) {
+        return Math.clamp(rowCount, 1, MAX_WINDOW_SIZE);
+    }
+
+    @Override
+    public int getMaxWindowSize(boolean isDemandBounded) {
+        return MAX_WINDOW_SIZE;
+    }
 
     @Override
     public Operator openWindow(TraverserBatch window) {
         searches.clear();
-for (int row = 0; row < window.size(); row++) {
- searches.add(new PathSearch(TraverserBatch.of(window.getRow(row)), Values.castValue(window.getValue(row), VertexValue.class, "A step to adjacent elements")));
-}
-return new UnionOperator(searches.stream().map(Operator::emitOnce).toList(), false, true); }
+        for (int row = 0; row < window.size(); row++) {
+            searches.add(new PathSearch(
+                    TraverserBatch.of(window.getRow(row)),
+                    Values.castValue(window.getValue(row), VertexValue.class, "A step to adjacent elements")));
+        }
+        return new UnionOperator(searches.stream().map(Operator::emitOnce).toList(), false, true);
+    }
 
     private final class PathSearch implements Operator.BatchTask {
         private final TraverserBatch input;
@@ -163,9 +174,17 @@ return new UnionOperator(searches.stream().map(Operator::emitOnce).toList(), fal
             if (ids != null) {
                 ids.forEach(id -> addTarget(new VertexValue(Objects.requireNonNull(ElementId.tryConvert(id)))));
             } else if (targetSearch != null) {
-targets = Operators.createOperator(searchScope, targetSearch, Operator.emitBatch(TraverserBatch.of(scope.context.createStartRow()))); } }
+                targets = Operators.createOperator(
+                        searchScope,
+                        targetSearch,
+                        Operator.emitBatch(TraverserBatch.of(scope.context.createStartRow())));
+            }
+        }
 
-private boolean mustWait() { return forward.visits.size() + backward.visits.size() > MAX_CONCURRENT_VISIT_COUNT && !searches.iterator().next().equals(this); }
+        private boolean mustWait() {
+            return forward.visits.size() + backward.visits.size() > MAX_CONCURRENT_VISIT_COUNT
+                    && !searches.iterator().next().equals(this);
+        }
 
         private void addTarget(VertexValue target) {
             if (node.allowsCycle() || !target.equals(source)) {
@@ -179,8 +198,10 @@ private boolean mustWait() { return forward.visits.size() + backward.visits.size
             while (!knowsTargets
                     && bestPath.isEmpty()
                     && (targetTest != null || (forward.depth < node.maxHopCount() && !forward.hasEnded()))) {
-                if (mustWait()) { return false; }
-boolean listsTargets = targetTest == null
+                if (mustWait()) {
+                    return false;
+                }
+                boolean listsTargets = targetTest == null
                         && targets != null
                         && backward.frontierSize < Math.min(forward.visits.size(), MAX_TARGET_COUNT);
                 TraverserBatch rows = targetTest != null
@@ -229,7 +250,8 @@ boolean listsTargets = targetTest == null
                     visitVertex(side, rows, index);
                 }
             }
-            searchScope.close(); searches.remove(this);
+            searchScope.close();
+            searches.remove(this);
             return bestPath.isEmpty() ? Operator.END : createResult();
         }
 

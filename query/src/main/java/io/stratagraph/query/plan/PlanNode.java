@@ -97,8 +97,9 @@ public sealed interface PlanNode {
      *
      * @param key null for the vertex itself or its id
      * @param operand takes the input row of the read, and has at most one result: a collection
+     * @param isAlternative whether the vertex only has to meet one of the search's correlations that have this flag
      */
-    record Correlation(@Nullable String key, Operator operator, List<PlanNode> operand) {}
+    record Correlation(@Nullable String key, Operator operator, List<PlanNode> operand, boolean isAlternative) {}
 
     /**
      * Runs {@code source}, {@code steps} and {@code sort} for each row. If an index or an edge order supplies {@code order}, it reads

@@ -40,6 +40,7 @@ import io.stratagraph.query.plan.PlanNode.TermSearch;
 import io.stratagraph.query.plan.PlanNode.TestPath;
 import io.stratagraph.query.plan.PlanNode.Unfold;
 import io.stratagraph.query.plan.PlanNode.Write;
+import io.stratagraph.query.plan.value.Combiner;
 import io.stratagraph.query.plan.value.PropertyView;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +51,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Properties of plans on which rewrites and operators rely. */
 public final class Plans {
+    /** The function of a step that moves a row to its only operand. */
+    public static final Combiner FIRST_OPERAND = values -> values[0];
+
     private Plans() {}
 
     public static <E> List<E> concatenate(List<E> first, List<E> second) {
@@ -88,7 +92,7 @@ public final class Plans {
 
     /** Returns the node that moves a row to the first result of {@code operand}, or drops it if there is none. */
     public static PlanNode createMap(String name, List<PlanNode> operand) {
-        return new Combine(name, List.of(operand), values -> values[0], false);
+        return new Combine(name, List.of(operand), FIRST_OPERAND, false);
     }
 
     public static boolean containsWrite(PlanNode node) {

@@ -49,7 +49,7 @@ class QueryPlanTest {
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             g.withSideEffect('x', 1).V(1).out()                     | withSideEffect
             g.V(1).local(out().match(__.as('a').out().as('b')))     | match
-            g.V(1).valueMap().by(unfold())                          | by
+            g.V(1).valueMap().by(count(local))                          | by
             g.V(1).repeat(out().fold().unfold()).times(2)           | repeat
             g.V(1).repeat(out()).times(2).as('x').emit().repeat(in()).times(1) | repeat
             g.V(1).repeat(out()).emit().as('x').times(2).repeat(in())          | repeat
@@ -132,7 +132,7 @@ class QueryPlanTest {
         V(1).repeat(both()).emit().times(3).hasId(2).limit(2)                      | ShortestPath
         V(1).repeat(both()).emit(hasId(3)).times(3).hasId(2).limit(1)              | ShortestPath
         V(1).repeat(both().dedup()).until(has('flagged', true))                    | ShortestPath
-        V(1).repeat(both()).until(hasId(2)).path().by('name').limit(1)             | ShortestPath
+        V(1).repeat(both()).until(hasId(2)).path().dedup().limit(1)                | ShortestPath
         """)
     void appliesNoRuleWithoutItsPreconditions(String steps, String absentText) {
         QueryPlan plan = ((Compilation.Planned) compileScript("g." + steps)).plan();

@@ -9,6 +9,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.Scope;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.WithOptions;
 import org.apache.tinkerpop.gremlin.structure.Direction;
 import org.apache.tinkerpop.gremlin.structure.T;
 
@@ -43,7 +44,12 @@ final class AccessPathGenerator {
     /** Each write depends on a look-up that the writes for earlier rows change. */
     GraphTraversal<?, ?> generateWrite(GraphTraversalSource g) {
         String key = data.pickOne("age", "name");
-        return switch (data.nextInt(6)) {
+        return switch (data.nextInt(7)) {
+            case 6 ->
+                g.E().where(__.outV().hasId(data.nextVertexId()))
+                        .has("amount", data.nextPredicate("amount"))
+                        .property("amount", data.nextValue("amount"))
+                        .count();
             case 3, 4, 5 -> new BatchGenerator(data).generateWrite(g);
             case 0 ->
                 g.inject(data.nextValue(key), data.nextValue(key), data.nextValue(key))
@@ -165,7 +171,12 @@ final class AccessPathGenerator {
                 selectRange(traversal.elementMap(key).order().by(key, data.nextOrder()))
                         .select(key)
                         .fold();
-            default -> selectRange(sortTotally(traversal, key)).id().fold();
+            default ->
+                selectRange(sortTotally(traversal, key))
+                        .valueMap("tag", "mixed")
+                        .with(WithOptions.tokens)
+                        .by(__.unfold())
+                        .fold();
         };
     }
 
@@ -260,7 +271,19 @@ final class AccessPathGenerator {
                 ? reads.addHas(__.V().hasLabel(label))
                 : __.V().hasLabel(label);
         GraphTraversal rows = g.inject(values).unfold().as("a");
-        switch (data.nextInt(11)) {
+        switch (data.nextInt(14)) {
+            case 10 -> {
+                rows = g.V(nextIds()).as("a");
+                matches.as("b").select("a", "b").where("a", P.eq("b")).by(key).select("b");
+            }
+            case 11, 12 -> {
+                rows = g.V(nextIds()).as("a");
+                GraphTraversal[] branches = {
+                    __.where(comparison).by(key),
+                    data.nextChance(80) ? __.where(P.eq("a")).by("email") : __.has("age", 1)
+                };
+                matches = data.nextChance(50) ? matches.or(branches) : matches.union(branches);
+            }
             case 0 -> {
                 rows = g.V(nextIds()).as("a");
                 matches.where(comparison).by(key);
@@ -340,6 +363,13 @@ final class AccessPathGenerator {
         GraphTraversal traversal = g.V(nextIds()).as("b").V(nextIds());
         GraphTraversal end = data.pickOne(__.inV(), __.outV(), __.otherV(), __.bothV());
         Object id = data.nextVertexId();
+        if (data.nextChance(8)) {
+            return reads.filterEdges(g.E())
+                    .where(data.pickOne(__.inV(), __.outV()).hasId(id, data.nextVertexId()))
+                    .where(reads.addHas(__.inV()))
+                    .valueMap()
+                    .by(__.unfold());
+        }
         switch (data.nextInt(12)) {
             case 0 -> traversal.toE(direction, labels).where(end.as("b"));
             case 1 -> traversal.toE(direction, labels).filter(end.where(data.nextChance(80) ? P.eq("b") : P.neq("b")));
@@ -413,7 +443,9 @@ final class AccessPathGenerator {
         if (data.nextChance(60)) {
             hop.simplePath();
         }
-        boolean hasSeveralStarts = data.nextChance(30); GraphTraversal traversal = hasSeveralStarts ? __.start() : g.V(data.nextVertexId()); GraphTraversal walks = switch (data.nextInt(7)) {
+        boolean hasSeveralStarts = data.nextChance(30);
+        GraphTraversal traversal = hasSeveralStarts ? __.start() : g.V(data.nextVertexId());
+        GraphTraversal walks = switch (data.nextInt(7)) {
             case 0 ->
                 target.apply(traversal
                         .repeat(hop)
@@ -430,7 +462,13 @@ final class AccessPathGenerator {
             case 5 -> traversal.repeat(hop).emit(target.apply(__.start())).times(depth);
             default -> target.apply(traversal.repeat(hop).until(__.loops().is(depth)));
         };
-        GraphTraversal length = (data.nextChance(30) || data.isForOracle() ? walks : walks.limit(1)).path().count(Scope.local).min();
-return hasSeveralStarts ? g.V(nextIds()).local(length) : length;
+        if (data.nextChance(25)) {
+            walks.filter(__.path().by(data.pickOne("name", "age")));
+        }
+        GraphTraversal length = (data.nextChance(30) || data.isForOracle() ? walks : walks.limit(1))
+                .path()
+                .count(Scope.local)
+                .min();
+        return hasSeveralStarts ? g.V(nextIds()).local(length) : length;
     }
 }

@@ -122,7 +122,9 @@ class AccessPathCostTest {
             A.has('time').elementMap().order().by('time', desc).limit(10)                        | 10
             A.values('time').order().by(desc).limit(10)                                          | 10
             A.values('time').max()                                                               | 1
-            A.values('risk').min()                                                               | 1
+            A.map(values('time')).max() | 1
+            A.order().by('time', desc).by(id).limit(10).valueMap().with(WithOptions.tokens).by(unfold()) | 10
+            A.values('risk').min()                                                                | 1
             A.has('time', lt(5000000)).values('time').max()                                      | 1
             A.values('time').is(lt(5000000)).max()                                               | 1
             V(1, 2, 3).project('latest').by(A.values('time').max())                              | 3
@@ -153,6 +155,9 @@ class AccessPathCostTest {
             V(951).values('phone').as('p').A.where(values('phone').as('p'))                      | 10
             V(951).values('phone').as('p').A.filter(values('phone').where(eq('p')))              | 10
             V(951).values('phone').fold().as('p').A.where(within('p')).by('phone').by()          | 10
+            V(951).as('a').A.as('b').select('a', 'b').where('a', eq('b')).by('phone').select('b') | 10
+            V(951).as('a').A.or(where(eq('a')).by('phone'), where(eq('a')).by('email'))          | 10
+            V(951).as('a').A.union(where(eq('a')).by('phone'), where(eq('a')).by('email'))       | 11
             V(11990).as('a').A.where(gt('a')).by('time')                                         | 9
             inject([phone: 'p7']).as('phone').A.where(eq('phone')).by('phone')                   | 10
             inject(5, 6).as('i').V().where(eq('i')).by(id).by()                                  | 2
@@ -218,6 +223,7 @@ class AccessPathCostTest {
                 "V(0).bothE('paid').or(inV().hasId(777), outV().hasId(777))",
                 "V(0).inE('paid').where(outV().hasId(777, -1))",
                 "V(0).inE('paid').where(outV().id().is(777))",
+                "E().hasLabel('paid').where(inV().hasId(0)).where(outV().hasId(777))",
                 "V(0).inE('paid').values('time').max()",
                 "V(0).inE('paid').values('time').fold().coalesce(unfold().min(), constant(0))",
                 "V(0).inE('paid').order().by('time').values('time').tail(1)",
@@ -226,7 +232,7 @@ class AccessPathCostTest {
     void readsNoListOfAHub(String steps) {
         String reference = "V(0).inE('paid').where(outV().hasId(777))";
 
-        assertCost(steps, 1, steps.startsWith("V(0)") ? reference : "V(777)." + reference);
+        assertCost(steps, 1, steps.startsWith("V(777)") ? "V(777)." + reference : reference);
         assertThat(runner.request.getWorkUnits()).isLessThan(100);
     }
 
@@ -239,6 +245,7 @@ class AccessPathCostTest {
                 "repeat(both('knows').simplePath()).until(hasId(7777)).path().by(id).limit(1)",
                 "repeat(both('knows').simplePath()).until(hasId(7777)).path().order().by(count(local)).limit(1)",
                 "repeat(both('knows').simplePath()).emit(hasId(7777)).times(12).limit(1)",
+                "repeat(both('knows').simplePath()).until(hasId(7777)).path().by('email').limit(1)",
                 "emit().repeat(both('knows')).times(12).hasId(7777).limit(1)",
                 "repeat(both('knows').dedup()).emit().times(12).hasId(7777)",
                 "repeat(both('knows').simplePath().where(loops().is(lt(12)))).until(hasId(7777)).limit(1)",
@@ -295,14 +302,20 @@ class AccessPathCostTest {
     }
 
     /** The searches that are far from the target wait for the earlier ones. */
-@Test void searchesFromManyRowsAsFromEach() {
- String distance = "project('hops').by(repeat(both('knows').dedup()).until(has('flagged', true)).limit(1).path().count(local)).select('hops')";
- List<Object> separateResults = IntStream.range(7_770, 7_782).boxed().flatMap(id -> runSteps("V(%d).%s".formatted(id, distance)).results().stream()).toList();
+    @Test
+    void searchesFromManyRowsAsFromEach() {
+        String distance =
+                "project('hops').by(repeat(both('knows').dedup()).until(has('flagged', true)).limit(1).path().count(local)).select('hops')";
+        List<Object> separateResults = IntStream.range(7_770, 7_782)
+                .boxed()
+                .flatMap(id -> runSteps("V(%d).%s".formatted(id, distance)).results().stream())
+                .toList();
 
- assertThat(runSteps("V(7770..7781)." + distance).results()).hasSize(12).isEqualTo(separateResults);
-}
+        assertThat(runSteps("V(7770..7781)." + distance).results()).hasSize(12).isEqualTo(separateResults);
+    }
 
-@Test void testsTheEndOfParallelEdgesOnce() {
+    @Test
+    void testsTheEndOfParallelEdgesOnce() {
         assertCost(
                 "V(0).inE('paid').where(outV().has('account', 'email', 'e888'))",
                 4,

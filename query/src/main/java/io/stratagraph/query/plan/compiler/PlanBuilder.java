@@ -199,6 +199,7 @@ final class PlanBuilder {
                     "combine" -> new ProjectionBuilder(this).addStep(step);
             case "aggregate" -> new SideEffectBuilder(this).addAggregate(step);
             case "cap" -> new SideEffectBuilder(this).addCap(step);
+            case "valueMap" -> new ProjectionBuilder(this).addValueMap(step);
             case "order" -> new BarrierBuilder(this).addStep(step);
             default -> {
                 if (QueryFeatures.isBarrier(step)) {
@@ -260,8 +261,7 @@ final class PlanBuilder {
             ids.add(Arguments.toScalar(argument instanceof Edge edge ? edge.id() : argument));
         }
         requireSupport(
-                !ids.isEmpty() || (arguments.length == 0 && isAtStart() && !compiler.isMutating),
-                "it scans all edges for each traverser, or in a query that writes");
+                !ids.isEmpty() || (arguments.length == 0 && isAtStart()), "it scans all edges for each traverser");
         nodes.add(ids.isEmpty() ? new EdgeScan(ElementFilter.ALL, false) : new EdgeLookup(ids));
     }
 

@@ -10,6 +10,7 @@ import io.stratagraph.query.plan.PlanNode.Combine;
 import io.stratagraph.query.plan.PlanNode.Exists;
 import io.stratagraph.query.plan.PlanNode.MapPath;
 import io.stratagraph.query.plan.PlanNode.ReadPath;
+import io.stratagraph.query.plan.PlanNode.ReadProperties;
 import io.stratagraph.query.plan.PlanNode.ReadSack;
 import io.stratagraph.query.plan.PlanNode.Select;
 import io.stratagraph.query.plan.PlanNode.Test;
@@ -19,11 +20,12 @@ import io.stratagraph.query.plan.Plans;
 import io.stratagraph.query.plan.value.Combiner;
 import io.stratagraph.query.plan.value.EvaluationException;
 import io.stratagraph.query.plan.value.ListOperation;
-import io.stratagraph.query.plan.value.ProjectedMap;
 import io.stratagraph.query.plan.value.Projection;
+import io.stratagraph.query.plan.value.PropertyView;
 import io.stratagraph.query.plan.value.Values;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -33,6 +35,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode.Instruction;
 import org.apache.tinkerpop.gremlin.process.traversal.Operator;
 import org.apache.tinkerpop.gremlin.process.traversal.Pop;
+import org.apache.tinkerpop.gremlin.process.traversal.step.util.WithOptions;
 import org.apache.tinkerpop.gremlin.structure.Column;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +62,38 @@ final class ProjectionBuilder {
         }
     }
 
+    /** Adds {@code valueMap}, with {@code with(WithOptions.tokens)} and {@code by(unfold())} if they follow. */
+    void addValueMap(Instruction step) {
+        ReadProperties read = (ReadProperties) ValueSteps.translateStep(step);
+        Instruction option = builder.steps.nextIf("with");
+        if (option != null) {
+            requireSupport(
+                    WithOptions.tokens.equals(Arguments.getOnlyArgument(option)), "it selects some of the tokens");
+            read = new ReadProperties(PropertyView.TOKEN_VALUE_MAP, read.keys());
+        }
+        Instruction modulator = builder.steps.nextIf("by");
+        if (modulator == null) {
+            builder.nodes.add(read);
+            return;
+        }
+        builder.compiler.currentStep = "by";
+        List<Instruction> steps = PlanBuilder.getSteps(Arguments.getOnlyArgument(modulator));
+        requireSupport(
+                steps.size() == 1 && steps.getFirst().getOperator().equals("unfold"),
+                "the executor lacks this modulator of valueMap()");
+        builder.nodes.add(new Combine(
+                "valueMap",
+                List.of(List.of(read)),
+                values -> selectFirstItems((Map<?, ?>) Objects.requireNonNull(values[0])),
+                true));
+    }
+
+    private static Map<Object, @Nullable Object> selectFirstItems(Map<?, ?> lists) {
+        Map<Object, @Nullable Object> items = new LinkedHashMap<>();
+        lists.forEach((key, list) -> Values.getItems(list).stream().limit(1).forEach(item -> items.put(key, item)));
+        return items;
+    }
+
     private void addSelect(Object[] arguments) {
         if (arguments.length == 1 && arguments[0] instanceof Column column) {
             builder.nodes.add(ValueSteps.createColumn(column));
@@ -82,10 +117,8 @@ final class ProjectionBuilder {
             modulated.add(1, new Test("nonNull", Objects::nonNull));
             operands = List.of(List.of(modulated.getFirst()), modulated);
         }
-        String[] names = keys.toArray(new String[0]);
-        Combiner combiner = keys.size() == 1
-                ? values -> values[0] == null ? null : values[1]
-                : values -> Values.areAllPresent(values) ? ProjectedMap.createMap(names, values) : Values.ABSENT;
+        Combiner combiner =
+                keys.size() == 1 ? values -> values[0] == null ? null : values[1] : new Projection(keys, true);
         builder.nodes.add(new Combine("select", operands, combiner, false));
     }
 
@@ -95,7 +128,7 @@ final class ProjectionBuilder {
         while (operands.size() < keys.size()) {
             operands.add(modulators.modulateTraverser(operands.size()));
         }
-        builder.nodes.add(new Combine("project", operands, new Projection(keys), true));
+        builder.nodes.add(new Combine("project", operands, new Projection(keys, false), true));
     }
 
     private void addMath(MathExpression expression) {
@@ -163,7 +196,7 @@ final class ProjectionBuilder {
         } else {
             // Each of the two nodes would add an entry to the path that a later step reads.
             builder.nodes.add(
-                    new Combine("path", List.of(nodes), values -> values[0], Plans.isOneToOne(nodes.getLast())));
+                    new Combine("path", List.of(nodes), Plans.FIRST_OPERAND, Plans.isOneToOne(nodes.getLast())));
         }
     }
 

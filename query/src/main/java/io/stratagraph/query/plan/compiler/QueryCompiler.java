@@ -162,6 +162,10 @@ public final class QueryCompiler {
                 "the statement may add an element with the id of one that it drops");
         plan.addAll(suffix);
         rewritePlan(plan, new PlanUsage(true, false, PlanNode.UNBOUNDED, resultKeys));
+        currentStep = "E";
+        requireSupport(
+                !isMutating || !(plan.getFirst() instanceof PlanNode.EdgeScan),
+                "it scans all edges in a query that writes");
         return plan;
     }
 

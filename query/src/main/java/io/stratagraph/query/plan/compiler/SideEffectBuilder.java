@@ -71,7 +71,7 @@ final class SideEffectBuilder {
         builder.nodes.add(
                 keys.size() == 1
                         ? values.getFirst().getFirst()
-                        : new Combine("cap", values, new Projection(keys), true));
+                        : new Combine("cap", values, new Projection(keys, true), true));
         builder.nodes.add(new Detach());
     }
 }

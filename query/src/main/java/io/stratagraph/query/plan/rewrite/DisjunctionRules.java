@@ -18,9 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives the {@link Disjunction}s of the steps after a read. Those steps stay in the plan and decide the result. */
 final class DisjunctionRules {
-    private static final Disjunction.Alternative UNRESTRICTED = new Disjunction.Alternative(List.of(), List.of(), List.of());
+    private static final Disjunction.Alternative UNRESTRICTED =
+            new Disjunction.Alternative(List.of(), List.of(), List.of());
 
-private DisjunctionRules() {}
+    private DisjunctionRules() {}
 
     /** Returns disjunctions that each element meets that passes {@code filter} and {@code run}, and that {@code consumer} does not ignore. */
     static List<Disjunction> findDisjunctions(ElementFilter filter, List<PlanNode> run, @Nullable PlanNode consumer) {
@@ -32,8 +33,11 @@ private DisjunctionRules() {}
                                         Stream.ofNullable(consumer).filter(node -> !(node instanceof Filter)))
                                 .filter(DisjunctionRules::needsResultOfChild)
                                 .map(node -> new Disjunction(node.children().stream()
-                                        .map(DisjunctionRules::toAlternative).toList())))
-.filter(disjunction -> !disjunction.alternatives().contains(UNRESTRICTED)).toList(); }
+                                        .map(DisjunctionRules::toAlternative)
+                                        .toList())))
+                .filter(disjunction -> !disjunction.alternatives().contains(UNRESTRICTED))
+                .toList();
+    }
 
     /** Returns whether a row for which no child of {@code node} has a result could as well be absent. */
     private static boolean needsResultOfChild(PlanNode node) {

@@ -7,6 +7,8 @@ import io.stratagraph.query.language.PropertyFilters;
 import io.stratagraph.query.plan.ElementFilter;
 import io.stratagraph.query.plan.KeyDemand;
 import io.stratagraph.query.plan.PlanNode;
+import io.stratagraph.query.plan.PlanNode.Apply;
+import io.stratagraph.query.plan.PlanNode.Branch;
 import io.stratagraph.query.plan.PlanNode.Compute;
 import io.stratagraph.query.plan.PlanNode.Correlation;
 import io.stratagraph.query.plan.PlanNode.EndCondition;
@@ -101,6 +103,9 @@ final class LookupRules {
             if (node instanceof Sort && !query.isMutating()) {
                 continue;
             }
+            if (node instanceof Apply || (node instanceof Branch branch && branch.selector() == null)) {
+                visitAlternatives(node.children(), tracker);
+            }
             if (!ValueTracker.canFollow(node)) {
                 return;
             }
@@ -135,25 +140,36 @@ final class LookupRules {
 
     private void visitAlternatives(List<List<PlanNode>> alternatives, ValueTracker tracker) {
         // A later step such as count() can have a result although a condition failed.
-        if (!alternatives.stream()
-                .flatMap(List::stream)
-                .allMatch(node -> ValueTracker.canFollow(node) || node instanceof Expand || node instanceof Range)) {
+        if (alternatives.isEmpty()
+                || !alternatives.stream()
+                        .flatMap(List::stream)
+                        .allMatch(node ->
+                                ValueTracker.canFollow(node) || node instanceof Expand || node instanceof Range)) {
             return;
         }
         if (alternatives.size() == 1) {
             visitSteps(alternatives.getFirst(), tracker.openChild());
             return;
         }
-        List<EndCondition> union = new ArrayList<>();
+        List<LookupRules> results = new ArrayList<>();
         for (List<PlanNode> alternative : alternatives) {
-            LookupRules rules = new LookupRules(query, expansion);
-            rules.visitSteps(alternative, tracker.openChild());
-            if (rules.endConditions.isEmpty()) {
-                return;
-            }
-            union.addAll(rules.selectEndConditions());
+            results.add(new LookupRules(query, expansion));
+            results.getLast().visitSteps(alternative, tracker.openChild());
         }
-        endConditions.add(union);
+        if (results.stream().noneMatch(result -> result.endConditions.isEmpty())) {
+            endConditions.add(results.stream()
+                    .flatMap(result -> result.selectEndConditions().stream())
+                    .toList());
+        }
+        List<Correlation> union = results.stream()
+                .flatMap(result -> result.correlations.stream()
+                        .filter(found -> found.key() != null && !found.isAlternative())
+                        .limit(1))
+                .toList();
+        if (union.size() == alternatives.size() && correlations.stream().noneMatch(Correlation::isAlternative)) {
+            union.forEach(
+                    found -> correlations.add(new Correlation(found.key(), found.operator(), found.operand(), true)));
+        }
     }
 
     private void visitComparison(Where where, ValueTracker tracker) {
@@ -186,11 +202,11 @@ final class LookupRules {
         Operator relation = operator == Operator.WITHIN ? Operator.EQ : operator;
         ValueTracker.Origin element = subject instanceof ValueTracker.Id id ? id.element() : subject;
         if (subject instanceof ValueTracker.Property property) {
-            correlations.add(new Correlation(property.key(), relation, operand));
+            correlations.add(new Correlation(property.key(), relation, operand, false));
         } else if (relation == Operator.EQ && expansion != null) {
             addEndCondition(element, ElementFilter.ALL, operand);
         } else if (relation == Operator.EQ && element instanceof ValueTracker.Source) {
-            correlations.add(new Correlation(null, relation, operand));
+            correlations.add(new Correlation(null, relation, operand, false));
         }
     }
 

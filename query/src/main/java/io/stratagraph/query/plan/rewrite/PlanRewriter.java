@@ -24,7 +24,7 @@ public record PlanRewriter(
         }
         OrderRules.reverseTails(plan, usage);
         PushdownRules.pushDown(plan, usage, this);
-        ShortestPathRule.replaceLoops(plan, usage);
+        ShortestPathRule.replaceLoops(plan, usage, this);
         ProjectionRules.restrictKeys(plan, usage, pathMode);
         if (pathMode != PathMode.FULL) {
             // A path would show a folded list of summaries.
@@ -34,12 +34,17 @@ public record PlanRewriter(
             DistinctPathRules.pruneRows(plan, usage);
         }
         int endIndex = isMutating ? WriteScheduler.findIndependentPrefix(plan) : plan.size();
-        FrontierRules.reduceFrontiers(plan, endIndex, usage, !pathMode.growsInLoops() && !distinguishesRows);
+        FrontierRules.reduceFrontiers(plan, endIndex, usage, mayMergeRows());
         LookupRules.planLookups(plan, this);
         OrderRules.planOrderedReads(plan, usage, this);
         if (isMutating) {
             WriteScheduler.scheduleWrites(plan, usage.hasSingleInput());
         }
+    }
+
+    /** Returns whether rows at one vertex can be equal in all their columns. */
+    boolean mayMergeRows() {
+        return !pathMode.growsInLoops() && !distinguishesRows;
     }
 
     private static boolean isScalar(List<PlanNode> plan) {

@@ -140,6 +140,24 @@ public final class PushdownRules {
             plan.add(index + 1, new Has(filter));
             return;
         }
+        for (int next = index + 1; query.pathMode() != PathMode.FULL && isInRun(findNode(next)); next++) {
+            if (plan.get(next) instanceof Exists exists
+                    && !exists.isNegated()
+                    && exists.children().size() == 1
+                    && exists.children().getFirst().size() == 2
+                    && exists.children().getFirst().getFirst() instanceof Endpoint(Direction end)
+                    && end != null
+                    && exists.children().getFirst().getLast() instanceof Has has
+                    && has.filter().ids() != null) {
+                // The edges with such an end are those at the vertices that pass the test.
+                plan.remove(next);
+                plan.set(index, Search.ALL.withFilter(has.filter()));
+                plan.addAll(
+                        index + 1, List.of(createExpansion(List.of(end), List.of(), Output.EDGES), new Has(filter)));
+                rewriteNode(index, true);
+                return;
+            }
+        }
         if (!filter.getResidual().isEmpty()) {
             plan.add(index + 1, new Has(filter.getResidual()));
         }

@@ -11,6 +11,7 @@ import io.stratagraph.query.plan.PlanNode.Expand;
 import io.stratagraph.query.plan.PlanNode.Filter;
 import io.stratagraph.query.plan.PlanNode.Has;
 import io.stratagraph.query.plan.PlanNode.Label;
+import io.stratagraph.query.plan.PlanNode.MapPath;
 import io.stratagraph.query.plan.PlanNode.ReadLoops;
 import io.stratagraph.query.plan.PlanNode.ReadPath;
 import io.stratagraph.query.plan.PlanNode.Reduce;
@@ -50,7 +51,7 @@ final class ShortestPathRule {
         this.maxHopCount = exit.maxHopCount();
     }
 
-    static void replaceLoops(List<PlanNode> plan, PlanUsage usage) {
+    static void replaceLoops(List<PlanNode> plan, PlanUsage usage, PlanRewriter query) {
         for (int index = 0; index < plan.size(); index++) {
             if (plan.get(index) instanceof Repeat loop) {
                 int next = index + 1;
@@ -59,10 +60,8 @@ final class ShortestPathRule {
                 }
                 LoopExit exit = LoopExit.tryParse(loop, next < plan.size() ? plan.get(next) : null);
                 ShortestPathRule rule = exit == null ? null : new ShortestPathRule(loop, exit);
-                if (rule != null
-                        && rule.parseHop(loop.body())
-                        && rule.keepsResult(plan, index, rule.exit.needsFilter() ? next + 1 : next, usage)) {
-                    plan.set(index, rule.createSearch());
+                if (rule != null && rule.parseHop(loop.body())) {
+                    rule.replaceLoop(plan, index, rule.exit.needsFilter() ? next + 1 : next, usage, query);
                 }
             }
         }
@@ -71,14 +70,9 @@ final class ShortestPathRule {
     private PlanNode createSearch() {
         PlanNode search =
                 new ShortestPath(createHop(false), createHop(true), exit.target(), !isSimple, maxHopCount, false);
-        List<List<PlanNode>> alternatives = new ArrayList<>(List.of(List.of(search)));
-        if (exit.includesStart()) {
-            alternatives.addFirst(List.of(new Has(exit.target())));
-        }
-        if (exit.endsOtherWalks()) {
-            alternatives.add(List.of(loop));
-        }
-        return alternatives.size() == 1 ? search : new Apply(alternatives, true);
+        return exit.includesStart()
+                ? new Apply(List.of(List.of(new Has(exit.target())), List.of(search)), true)
+                : search;
     }
 
     private boolean parseHop(List<PlanNode> body) {
@@ -121,7 +115,9 @@ final class ShortestPathRule {
         return hop.bound() == null && query.neighbor() == null && query.limit() == AdjacencyQuery.NO_LIMIT;
     }
 
-    private boolean keepsResult(List<PlanNode> plan, int loopIndex, int consumerIndex, PlanUsage usage) {
+    /** {@code consumerIndex} is that of the first step after the loop and its filter. */
+    private void replaceLoop(
+            List<PlanNode> plan, int loopIndex, int consumerIndex, PlanUsage usage, PlanRewriter query) {
         boolean hasSingleInput = usage.hasSingleInput();
         // Only the paths of the root plan start empty.
         boolean startsPath = usage.isRoot();
@@ -131,13 +127,32 @@ final class ShortestPathRule {
             startsPath &= index == 0 || node instanceof Filter || node instanceof Label;
         }
         Set<Object> ids = exit.target().ids();
-        boolean hasOneResult =
-                isDistinct && ids != null && ids.size() == 1 && !exit.mayRepeatWalks() && !exit.endsOtherWalks();
+        boolean hasOneResult = isDistinct && ids != null && ids.size() == 1 && !exit.mayRepeatWalks();
         boolean usesFirstResult = usage.findLimit(plan, consumerIndex) == 1
                 || (hasSingleInput && takesLeastLength(plan.subList(consumerIndex, plan.size())));
-        return (startsPath || !isSimple)
-                && (hasSingleInput || !(isDistinct || exit.endsOtherWalks()))
-                && (hasOneResult || usesFirstResult);
+        if ((isSimple && !startsPath) || (isDistinct && !hasSingleInput)) {
+            return;
+        }
+        if (!exit.endsOtherWalks() && (hasOneResult || usesFirstResult)) {
+            plan.set(loopIndex, createSearch());
+            return;
+        }
+        int end = consumerIndex;
+        while (!usesFirstResult
+                && end < plan.size()
+                && (ValueTracker.canFollow(plan.get(end)) || plan.get(end) instanceof MapPath)) {
+            end++;
+        }
+        if (hasSingleInput && !query.isMutating() && (usesFirstResult || usage.findLimit(plan, end) == 1)) {
+            // A shortest path that passes the later steps is a first result. Without one, the loop runs as it is
+            // written.
+            List<PlanNode> written = new ArrayList<>(plan.subList(loopIndex, end));
+            List<PlanNode> searched = new ArrayList<>(written);
+            searched.set(0, createSearch());
+            FrontierRules.reduceFrontiers(written, written.size(), PlanUsage.OPERAND, query.mayMergeRows());
+            plan.subList(loopIndex, end).clear();
+            plan.add(loopIndex, new Apply(List.of(searched, written), true));
+        }
     }
 
     /** Returns whether {@code plan} starts with {@code path().count(local).min()} or {@code path().order().by(count(local)).limit(1)}. */

@@ -46,10 +46,10 @@ final class ValueTracker {
     /** A value of a property of the source. Unless {@code acceptsSeveralValues}, reading a multi-property fails. */
     record Property(String key, boolean acceptsSeveralValues) implements Origin {}
 
-    /** A map with at most these entries. */
-    record Entries(Function<String, Origin> origins) implements Origin {}
+    /** A map with at most the keys for which {@code origins} is not null; with all of them if {@code isComplete}. */
+    record Entries(Function<String, @Nullable Origin> origins, boolean isComplete) implements Origin {}
 
-    /** A result of {@code operand} on the row for which the element was read. It does not depend on the element. */
+    /** The only result of {@code operand} on the row for which the element was read. It does not depend on the element. */
     record Input(List<PlanNode> operand) implements Origin {}
 
     record Unknown() implements Origin {}
@@ -121,9 +121,7 @@ final class ValueTracker {
             boolean seesHistory = !rest.isEmpty()
                     && !(rest.getFirst() instanceof Detach)
                     && Plans.containsNode(rest, Plans::usesMoreThanValue);
-            return seesHistory
-                            || Plans.containsNode(rest, Plans::isRandom)
-                            || (!rest.isEmpty() && labels.containsKey(select.key()))
+            return seesHistory || Plans.containsNode(rest, Plans::isRandom)
                     ? UNKNOWN
                     : new Input(
                             rest.isEmpty()
@@ -156,8 +154,7 @@ final class ValueTracker {
     private Origin findResult(PlanNode node) {
         return switch (node) {
             case Select select -> findSelection(select);
-            case ReadProperties _, Identify _
-            when current instanceof Input input -> new Input(Plans.concatenate(input.operand, List.of(node)));
+
             case Identify _ when current instanceof Source || current instanceof End -> new Id(current);
             case Endpoint endpoint when current instanceof Source -> new End(endpoint.end(), false);
             case Unfold unfold when current instanceof Source && unfold.name().equals("bothV") -> new End(null, true);
@@ -166,10 +163,15 @@ final class ValueTracker {
             when combine.combiner() instanceof Projection projection -> {
                 List<Origin> origins =
                         combine.children().stream().map(this::evaluateOperand).toList();
-                yield new Entries(key -> projection.getKeys().contains(key)
-                        ? origins.get(projection.getKeys().indexOf(key))
-                        : UNKNOWN);
+                yield new Entries(
+                        key -> projection.getKeys().contains(key)
+                                ? origins.get(projection.getKeys().indexOf(key))
+                                : null,
+                        projection.requiresAll());
             }
+            case Combine combine
+            when combine.combiner() == Plans.FIRST_OPERAND ->
+                evaluateOperand(combine.children().getFirst());
             default -> UNKNOWN;
         };
     }
@@ -186,7 +188,7 @@ final class ValueTracker {
             return UNKNOWN;
         }
         if (read.view() == PropertyView.ELEMENT_MAP) {
-            return new Entries(key -> read.getDemand().includesKey(key) ? new Property(key, true) : UNKNOWN);
+            return new Entries(key -> read.getDemand().includesKey(key) ? new Property(key, true) : null, false);
         }
         return read.readsOneValue()
                 ? new Property(read.keys().getFirst(), read.view() == PropertyView.VALUES)
@@ -194,12 +196,18 @@ final class ValueTracker {
     }
 
     private Origin findSelection(Select select) {
-        boolean isInternal = select.key().startsWith("~");
-        if (current instanceof Entries entries && !isInternal) {
+
+        Origin entry = current instanceof Entries entries ? entries.origins.apply(select.key()) : null;
+        if (entry != null) {
             // A step label would stand in for a missing entry.
-            return stepLabels.contains(select.key()) ? UNKNOWN : entries.origins.apply(select.key());
+            return ((Entries) current).isComplete || !stepLabels.contains(select.key()) ? entry : UNKNOWN;
         }
-        boolean mayBeMap = !(current instanceof Source || current instanceof End || current instanceof Id);
+        boolean mayBeMap = !(current instanceof Source
+                || current instanceof End
+                || current instanceof Id
+                || current instanceof Entries);
+        // The compiler's own step labels are hidden keys.
+        boolean isInternal = select.key().startsWith("~");
         if ((mayBeMap && !isInternal) || select.pop() != Pop.last) {
             return UNKNOWN;
         }
