@@ -8,10 +8,13 @@ import io.stratagraph.query.plan.PlanNode;
 import io.stratagraph.query.plan.PlanNode.Has;
 import io.stratagraph.query.plan.PlanNode.Search;
 import io.stratagraph.query.plan.PlanNode.ShortestPath;
+import io.stratagraph.query.plan.value.ElementValue;
 import io.stratagraph.query.plan.value.Values;
 import io.stratagraph.query.plan.value.VertexValue;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -157,6 +160,9 @@ final class ShortestPathStep implements WindowOperator.Step {
 
         private boolean knowsTargets;
 
+        /** The earlier values of the input, which a simple path must not repeat. */
+        private final Set<@Nullable Object> excludedValues = new HashSet<>();
+
         /** Passes those of the last arrivals that are targets. */
         private @Nullable Operator targetTest;
 
@@ -168,7 +174,15 @@ final class ShortestPathStep implements WindowOperator.Step {
         PathSearch(TraverserBatch input, VertexValue source) {
             this.input = input;
             this.source = source;
-            forward.addOrigin(source);
+            PathNode earlierPath = node.allowsCycle() || node.returnsPath() ? null : input.getPath(0);
+            if (earlierPath != null) {
+                earlierPath.getValues().stream()
+                        .filter(value -> value instanceof ElementValue && !value.equals(source))
+                        .forEach(excludedValues::add);
+            }
+            if (earlierPath == null || earlierPath.isSimple()) {
+                forward.addOrigin(source);
+            }
             Set<Object> ids = node.target().findExactIds();
             knowsTargets = ids != null;
             if (ids != null) {
@@ -187,7 +201,7 @@ final class ShortestPathStep implements WindowOperator.Step {
         }
 
         private void addTarget(VertexValue target) {
-            if (node.allowsCycle() || !target.equals(source)) {
+            if ((node.allowsCycle() || !target.equals(source)) && !excludedValues.contains(target)) {
                 searchScope.changeMemory(VISIT_BYTES);
                 backward.addOrigin(target);
             }
@@ -220,8 +234,9 @@ final class ShortestPathStep implements WindowOperator.Step {
                     IntStream.range(0, rows.size())
                             .forEach(index -> addTarget((VertexValue) Objects.requireNonNull(rows.getValue(index))));
                 } else {
-                    TraverserBatch arrivals = rows.retainRows(index -> addVisit(forward, rows, index)
-                            || (node.allowsCycle() && source.equals(rows.getValue(index))));
+                    TraverserBatch arrivals =
+                            rows.retainRows(index -> (!isExcluded(rows, index) && addVisit(forward, rows, index))
+                                    || (node.allowsCycle() && source.equals(rows.getValue(index))));
                     targetTest = arrivals.isEmpty()
                             ? null
                             : Operators.createOperator(
@@ -247,12 +262,21 @@ final class ShortestPathStep implements WindowOperator.Step {
                 }
 
                 for (int index = 0; index < rows.size(); index++) {
-                    visitVertex(side, rows, index);
+                    if (!isExcluded(rows, index)) {
+                        visitVertex(side, rows, index);
+                    }
                 }
             }
             searchScope.close();
             searches.remove(this);
             return bestPath.isEmpty() ? Operator.END : createResult();
+        }
+
+        private boolean isExcluded(TraverserBatch rows, int index) {
+            return !excludedValues.isEmpty()
+                    && !Collections.disjoint(
+                            excludedValues,
+                            Objects.requireNonNull(rows.getPath(index)).getValues());
         }
 
         private void visitVertex(Side side, TraverserBatch rows, int index) {

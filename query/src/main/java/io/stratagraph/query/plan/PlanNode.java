@@ -365,7 +365,7 @@ public sealed interface PlanNode {
      * Moves a vertex along one shortest path of at least one hop to a vertex that passes {@code target}. It searches from both ends once it
      * knows all of those.
      *
-     * @param allowsCycle whether the path may end at its first vertex
+     * @param allowsCycle whether the path may end at its first vertex. If not, a row that moves along it also repeats no value of its earlier path
      * @param returnsPath whether the row moves to the path as one value, instead of along it
      */
     record ShortestPath(

@@ -469,6 +469,15 @@ final class AccessPathGenerator {
                 .path()
                 .count(Scope.local)
                 .min();
-        return hasSeveralStarts ? g.V(nextIds()).local(length) : length;
+        if (!hasSeveralStarts) {
+            return length;
+        }
+        // A simple path must also avoid the elements before its loop.
+        return switch (data.nextInt(4)) {
+            case 0 -> g.V(nextIds()).local(length);
+            case 1 -> g.V(nextIds()).both("knows").local(length);
+            case 2 -> g.V(nextIds()).V(nextIds()).local(length);
+            default -> g.E().hasLabel("knows").inV().local(length);
+        };
     }
 }

@@ -246,6 +246,7 @@ class AccessPathCostTest {
                 "repeat(both('knows').simplePath()).until(hasId(7777)).path().order().by(count(local)).limit(1)",
                 "repeat(both('knows').simplePath()).emit(hasId(7777)).times(12).limit(1)",
                 "repeat(both('knows').simplePath()).until(hasId(7777)).path().by('email').limit(1)",
+                "project('hops').by(repeat(both('knows').simplePath()).until(hasId(7777)).limit(1).path().count(local))",
                 "emit().repeat(both('knows')).times(12).hasId(7777).limit(1)",
                 "repeat(both('knows').dedup()).emit().times(12).hasId(7777)",
                 "repeat(both('knows').simplePath().where(loops().is(lt(12)))).until(hasId(7777)).limit(1)",

@@ -119,18 +119,15 @@ final class ShortestPathRule {
     private void replaceLoop(
             List<PlanNode> plan, int loopIndex, int consumerIndex, PlanUsage usage, PlanRewriter query) {
         boolean hasSingleInput = usage.hasSingleInput();
-        // Only the paths of the root plan start empty.
-        boolean startsPath = usage.isRoot();
+
         for (int index = 0; index < loopIndex; index++) {
-            PlanNode node = plan.get(index);
-            hasSingleInput = Plans.hasSingleOutput(node, hasSingleInput);
-            startsPath &= index == 0 || node instanceof Filter || node instanceof Label;
+            hasSingleInput = Plans.hasSingleOutput(plan.get(index), hasSingleInput);
         }
         Set<Object> ids = exit.target().ids();
         boolean hasOneResult = isDistinct && ids != null && ids.size() == 1 && !exit.mayRepeatWalks();
         boolean usesFirstResult = usage.findLimit(plan, consumerIndex) == 1
                 || (hasSingleInput && takesLeastLength(plan.subList(consumerIndex, plan.size())));
-        if ((isSimple && !startsPath) || (isDistinct && !hasSingleInput)) {
+        if (isDistinct && !hasSingleInput) {
             return;
         }
         if (!exit.endsOtherWalks() && (hasOneResult || usesFirstResult)) {
