@@ -170,7 +170,7 @@ final class ValueTracker {
                         projection.requiresAll());
             }
             case Combine combine
-            when combine.combiner() == Plans.FIRST_OPERAND ->
+            when combine.combiner().equals(Plans.FIRST_OPERAND) ->
                 evaluateOperand(combine.children().getFirst());
             default -> UNKNOWN;
         };
