@@ -2,6 +2,7 @@ package io.stratagraph.model.graph;
 
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.codec.StringCache;
 import io.stratagraph.model.codec.typed.ValueCodec;
 import java.util.AbstractMap;
 import java.util.Arrays;
@@ -50,6 +51,10 @@ public final class EncodedProperties extends AbstractMap<String, List<PropertyVa
             return reader;
         }
 
+        public String getKey() {
+            return StringCache.decode(bytes, keyOffset, keyLength);
+        }
+
         public int getKeyOffset() {
             return keyOffset;
         }
@@ -62,9 +67,7 @@ public final class EncodedProperties extends AbstractMap<String, List<PropertyVa
         private boolean skipPast(String key) {
             while (next()) {
                 ValueCodec.skipValue(reader);
-                if (new ByteReader(bytes, startOffset + 1, bytes.length - startOffset - 1)
-                        .readName()
-                        .equals(key)) {
+                if (getKey().equals(key)) {
                     return true;
                 }
             }

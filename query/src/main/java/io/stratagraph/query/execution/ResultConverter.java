@@ -5,6 +5,7 @@ import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.value.ExactPath;
 import io.stratagraph.query.language.DetachedElements;
 import io.stratagraph.query.plan.value.EdgeValue;
+import io.stratagraph.query.plan.value.EncodedVertex;
 import io.stratagraph.query.plan.value.Values;
 import io.stratagraph.query.plan.value.VertexMap;
 import io.stratagraph.query.plan.value.VertexValue;
@@ -94,7 +95,7 @@ final class ResultConverter {
 
     private @Nullable Object convertValue(@Nullable Object value) {
         return switch (value) {
-            case VertexValue _ -> DetachedElements.toVertex(vertexRecords.next(), withProperties);
+            case VertexValue _ -> EncodedVertex.convertRecord(vertexRecords.next(), withProperties);
             case EdgeValue edge ->
                 DetachedElements.toEdge(
                         graph.getEdge(edge),

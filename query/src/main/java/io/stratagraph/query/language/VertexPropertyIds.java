@@ -46,6 +46,11 @@ public final class VertexPropertyIds {
         derivedIdPrefix = formatId(parts) + "~";
     }
 
+    /** Returns the id of the first value of {@code key}, if that has no stored id. */
+    public static String deriveFirstId(ElementId vertex, String key) {
+        return new VertexPropertyIds(vertex, key).derivedIdPrefix + 0;
+    }
+
     /** Returns an id to store with a value of {@code vertex} whose derived id may be taken. Its length depends on neither the vertex id nor the key. */
     public static String generateId(RandomGenerator random, ElementId vertex) {
         ByteWriter parts = new ByteWriter();

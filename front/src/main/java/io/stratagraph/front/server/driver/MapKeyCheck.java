@@ -2,6 +2,7 @@ package io.stratagraph.front.server.driver;
 
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.value.Dates;
+import io.stratagraph.query.plan.value.EncodedVertex;
 import io.stratagraph.query.plan.value.VertexMap;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -141,7 +142,7 @@ public final class MapKeyCheck {
 
     private void checkResults(@Nullable List<?> results) {
         for (Object result : results == null ? List.of() : results) {
-            if (!(result instanceof VertexMap map) || mayConfuseTokens(map)) {
+            if (result instanceof VertexMap map ? mayConfuseTokens(map) : !(result instanceof EncodedVertex)) {
                 ResultParts.forEachPart(result, this::checkPart);
             }
         }

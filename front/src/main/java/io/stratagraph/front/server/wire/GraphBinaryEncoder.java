@@ -9,6 +9,8 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.typed.ValueCodec;
 import io.stratagraph.model.graph.EncodedProperties;
+import io.stratagraph.query.language.VertexPropertyIds;
+import io.stratagraph.query.plan.value.EncodedVertex;
 import io.stratagraph.query.plan.value.VertexMap;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -90,6 +92,10 @@ final class GraphBinaryEncoder extends GraphBinaryWriter {
             writeVertexMap(map);
             return;
         }
+        if (result instanceof EncodedVertex vertex) {
+            writeVertex(vertex);
+            return;
+        }
         Object value = driver.toReadableValue(result);
         switch (value) {
             case null -> output.writeByte(DataType.UNSPECIFIED_NULL.getCode()).writeByte(ABSENT);
@@ -144,12 +150,33 @@ final class GraphBinaryEncoder extends GraphBinaryWriter {
             if (map.hasValueLists()) {
                 writeHeader(DataType.LIST).writeInt(1);
             }
-            int length = ValueCodec.tryReadStringLength(reader);
-            if (length >= 0) {
-                writeUtf8(reader.getBuffer(), reader.skip(length), length);
-            } else {
-                writeQualifiedValue(ValueCodec.INSTANCE.decode(reader));
-            }
+            writeStoredValue(reader);
+        }
+    }
+
+    private void writeVertex(EncodedVertex vertex) throws IOException {
+        writeHeader(DataType.VERTEX);
+        writeQualifiedValue(vertex.id());
+        writeString(vertex.label());
+        writeHeader(DataType.LIST).writeInt(vertex.getProperties().size());
+        for (EncodedProperties.Cursor property = vertex.getProperties().openCursor(); property.next(); ) {
+            writeHeader(DataType.VERTEXPROPERTY);
+            writeQualifiedValue(VertexPropertyIds.deriveFirstId(vertex.getId(), property.getKey()));
+            output.writeInt(property.getKeyLength())
+                    .writeBytes(property.getReader().getBuffer(), property.getKeyOffset(), property.getKeyLength());
+            writeStoredValue(property.getReader());
+            // The parent, and the meta-properties.
+            writeQualifiedValue(null);
+            writeHeader(DataType.LIST).writeInt(0);
+        }
+    }
+
+    private void writeStoredValue(ByteReader reader) throws IOException {
+        int length = ValueCodec.tryReadStringLength(reader);
+        if (length >= 0) {
+            writeUtf8(reader.getBuffer(), reader.skip(length), length);
+        } else {
+            writeQualifiedValue(ValueCodec.INSTANCE.decode(reader));
         }
     }
 

@@ -108,14 +108,32 @@ public final class GraphSonFormat implements WireFormat {
         }
         ObjectMapper writer = isTyped ? selectTypedMapper(response.driver()) : mapper;
         List<?> results = response.results();
+        if (isTyped
+                && results != null
+                && response.requestId() != null
+                && response.message().isEmpty()
+                && response.attributes().isEmpty()) {
+            new GraphSonEncoder(output, writer, response.driver()).encodeResults(response, results);
+        } else {
+            encodeWithMapper(response, writer, output);
+        }
+    }
+
+    /** Encodes any response, with the mapper of this format or with {@link #selectTypedMapper}. */
+    static void encodeWithMapper(WireResponse response, ObjectMapper writer, ByteBuf output) throws IOException {
+        List<?> results = response.results();
         ResponseMessage message = ResponseMessage.build(response.requestId())
                 .code(response.status())
                 .statusMessage(response.message())
                 .statusAttributes(response.attributes())
                 .result(results != null && response.asTraversers() ? toTraversers(results) : results)
                 .create();
+        writeValue(writer, message, output);
+    }
+
+    static void writeValue(ObjectMapper writer, Object value, ByteBuf output) throws IOException {
         try (OutputStream stream = new ByteBufOutputStream(output)) {
-            writer.writeValue(stream, message);
+            writer.writeValue(stream, value);
         }
     }
 
@@ -137,7 +155,7 @@ public final class GraphSonFormat implements WireFormat {
         return Unpooled.wrappedBuffer(parts.toArray(ByteBuf[]::new));
     }
 
-    private static ObjectMapper selectTypedMapper(DriverProfile driver) {
+    static ObjectMapper selectTypedMapper(DriverProfile driver) {
         if (driver.readsIntegersAsDoubles()) {
             return JAVASCRIPT_MAPPER;
         }

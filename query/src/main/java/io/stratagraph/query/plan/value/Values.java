@@ -153,6 +153,9 @@ public final class Values {
         if (depth > MAX_NESTING_DEPTH) {
             throw QueryLimits.newLimitError("nesting levels in a result", MAX_NESTING_DEPTH);
         }
+        if (value instanceof EncodedVertex vertex) {
+            return EDGE_BYTES + vertex.getProperties().estimateBytes();
+        }
         if (value instanceof VertexMap map) {
             return map.estimateBytes();
         }
