@@ -47,7 +47,7 @@ final class SnapshotSender {
         this.source = source;
     }
 
-    /** Completes with whether the follower installed the snapshot, or fails if the source does. Closes the source. */
+    /** Completes with whether the follower installed the snapshot, or fails if the source does while it is needed. Closes the source. */
     CompletableFuture<Boolean> send() {
         sendChunkAfter(call(RaftMethods.OFFER_SNAPSHOT, offer));
         return result.whenComplete((isInstalled, error) -> source.close());
@@ -65,7 +65,10 @@ final class SnapshotSender {
                     }
                 })
                 .whenComplete((ignored, error) -> {
-                    if (error != null) {
+                    if (error != null && receiverAddress.get() == null) {
+                        // The removal of the leader's replica cancels a source that waits for its write-back.
+                        result.complete(false);
+                    } else if (error != null) {
                         result.completeExceptionally(error);
                     }
                 });

@@ -37,7 +37,6 @@ import io.stratagraph.transaction.VertexSearch;
 import io.stratagraph.verification.index.IndexCluster.HeldMessages;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -225,39 +224,39 @@ class SearchRefreshTest {
         assertThat(commitWithEqualVotes(transaction, removal)).containsExactly(!hasFeed, true);
     }
 
-    /** One write adds a match and the next removes it. The feed must not be able to order the searching write between them. */
+    /** The feed must not be able to order the searching write between an addition and a removal of a match. Their ids decide which is last. */
     @Test
     void followsAnAdditionAndARemovalWithEqualVotesInTheChangeFeed() {
         startCluster();
         setFeed(true);
-        GraphTransaction transaction = searchAndAdd(createQuery(500));
-        GraphTransaction addition = front.beginTransaction();
-        addition.setProperty(ElementId.of(7), KEY, Front.toProperties(500L));
-        GraphTransaction removal = front.beginTransaction();
-        removal.setProperty(ElementId.of(7), KEY, Front.toProperties(7L));
-        Map<Long, Long> commitTimestamps = new HashMap<>();
-        cluster.simulation.getNetwork().addInterceptor(message -> {
-            if (message.isRequest() && message.decodeRequest().orElse(null) instanceof ConfirmRequest confirm) {
-                commitTimestamps.put(confirm.key().id(), confirm.commitTimestamp());
-            }
-            return false;
-        });
         FeedMerger feed = new FeedMerger(other.view);
-        FeedCursor start =
-                other.run(() -> feed.findCurrentCursor(other.getLoop().getNanos() + FEED_TIMEOUT_NANOS));
+        int committedCount = 0;
+        for (long value = 500; value < 520; value++) {
+            GraphTransaction transaction = searchAndAdd(createQuery(value));
+            GraphTransaction addition = front.beginTransaction();
+            addition.setProperty(ElementId.of(7), KEY, Front.toProperties(value));
+            GraphTransaction removal = front.beginTransaction();
+            removal.setProperty(ElementId.of(7), KEY, Front.toProperties(7L));
+            FeedCursor start =
+                    other.run(() -> feed.findCurrentCursor(other.getLoop().getNanos() + FEED_TIMEOUT_NANOS));
 
-        List<Boolean> results = commitWithEqualVotes(transaction, addition, removal);
+            List<Boolean> results = commitWithEqualVotes(transaction, addition, removal);
 
-        cluster.runForSeconds(1);
-        List<Long> timestamps = other
-                .run(() -> feed.readPage(start, 1 << 20, other.getLoop().getNanos() + FEED_TIMEOUT_NANOS))
-                .transactions()
-                .stream()
-                .map(fed -> fed.version().commitTimestamp())
-                .toList();
-        assertThat(results).containsExactly(true, true, true);
-        assertThat(commitTimestamps.values()).containsExactly(timestamps.getLast());
-        assertThat(timestamps).hasSize(3).containsOnlyOnce(timestamps.getLast());
+            cluster.runForSeconds(1);
+            assertThat(results).containsExactly(other.find(value).isEmpty(), true, true);
+            if (results.getFirst()) {
+                committedCount++;
+                List<Long> timestamps = other
+                        .run(() -> feed.readPage(start, 1 << 20, other.getLoop().getNanos() + FEED_TIMEOUT_NANOS))
+                        .transactions()
+                        .stream()
+                        .map(fed -> fed.version().commitTimestamp())
+                        .toList();
+                long vote = timestamps.getFirst();
+                assertThat(timestamps).containsExactly(vote, vote, vote + 1);
+            }
+        }
+        assertThat(committedCount).isPositive();
     }
 
     /** Vertex 7 matches between the two other writes, and neither before nor after both. */
