@@ -30,6 +30,10 @@ final class EntryTable {
     private static final int EVICTION_COST = MAX_CREDIT / 2;
     private static final int OPEN_ENTRY_BYTES = 160;
     private static final int CHANGE_BYTES = 96;
+
+    /** Below its capacity, the log is compacted once it has this multiple of its entries' size. */
+    private static final int MAX_LOG_GROWTH = 3;
+
     private static final int MIN_COMPACTED_BYTES = 64 << 10;
 
     /** Bounds the pause of one insertion: after so many segments, cleaning keeps no entry. */
@@ -198,7 +202,7 @@ final class EntryTable {
         PackedEntry.write(segment, EntryLog.getOffset(location), entry, state.baseTimestamp(), state.base());
         packedBytes += size;
         releaseLocation(index.putLocation(entry.tag, location));
-        if (log.getByteCount() > 2 * packedBytes + MIN_COMPACTED_BYTES) {
+        if (log.getByteCount() > MAX_LOG_GROWTH * packedBytes + MIN_COMPACTED_BYTES) {
             cleanOldestSegment(0);
         }
         for (int count = 0; getAllocatedBytes() > capacityBytes && log.getSegmentCount() > 0; count++) {

@@ -1,5 +1,6 @@
 package io.stratagraph.transaction.cache;
 
+import io.stratagraph.model.Timestamps;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.protocol.cluster.ClusterView;
@@ -21,6 +22,9 @@ final class LaneReader implements CachedReads {
     private static final int MAX_KEY_COUNT = 2_048;
 
     private static final int MAX_DIRECT_KEY_COUNT = 2;
+
+    /** A write blocks the hits of its keys until a sync delivers its outcome. */
+    private static final long MAX_SYNC_INTERVAL = Timestamps.fromMillis(10);
 
     /** Bounds the stack of a chain of hits, each of which starts the next read when it completes. */
     private static final int MAX_NESTED_READ_COUNT = 16;
@@ -147,7 +151,7 @@ final class LaneReader implements CachedReads {
     private void requestSync(long readTimestamp) {
         long timestamp = Math.max(readTimestamp, view.getLatestTimestamp());
         long epoch = view.getEpoch(timestamp);
-        long dueTimestamp = timestamp - (timestamp - readTimestamp) / 2;
+        long dueTimestamp = timestamp - Math.min(MAX_SYNC_INTERVAL, (timestamp - readTimestamp) / 2);
         if (epoch != requestedEpoch || dueTimestamp > Math.max(requestedTimestamp, cache.streams.getTimestamp())) {
             requestedEpoch = epoch;
             requestedTimestamp = timestamp;
