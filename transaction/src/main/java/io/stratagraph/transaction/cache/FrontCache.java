@@ -91,6 +91,7 @@ public final class FrontCache implements AutoCloseable {
     /** Fills and merges wait for the streams to advance, which they do by themselves only while lanes read. */
     private void tick() {
         boolean hasUnmergedChanges = streams.tick();
+        readers.forEach(reader -> reader.missQueue.requestFills(filler));
         boolean hasWaitingFills = filler.tick();
         filterLoader.tick();
         if ((hasUnmergedChanges || hasWaitingFills)

@@ -55,7 +55,7 @@ final class LaneReader implements CachedReads {
         this.cache = cache;
         this.loop = loop;
         this.view = view;
-        this.missQueue = new MissQueue(cache, loop);
+        this.missQueue = new MissQueue(cache.options, loop.getNanos());
     }
 
     @Override
@@ -92,7 +92,6 @@ final class LaneReader implements CachedReads {
         }
         hitCount += newHitCount;
         missCount += newMissCount;
-        missQueue.recordLookups(newHitCount + newMissCount);
     }
 
     /** Resumes {@code read} once none of its partitions is closing. */
@@ -163,6 +162,7 @@ final class LaneReader implements CachedReads {
     private void publishCounts() {
         cache.metrics.hits.increment(hitCount);
         cache.metrics.misses.increment(missCount);
+        missQueue.earnBudget(hitCount + missCount, loop.getNanos());
         hitCount = 0;
         missCount = 0;
     }

@@ -65,7 +65,7 @@ final class ListLookup extends KeyLookup {
     Outcome evaluateValue(PartitionCache partition, byte[] array, int start, int end, int index) {
         int labelCount = 0;
         int listCount = 0;
-        for (int list = start; list < end; list = Fields.getEnd(array, list)) {
+        for (int list = start; list < end && labelCount < labels.length; list = Fields.getEnd(array, list)) {
             if (NameTable.containsToken(labels, Fields.getToken(array, list))) {
                 labelCount++;
                 lists[listCount] = list;

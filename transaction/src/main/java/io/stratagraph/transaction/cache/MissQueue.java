@@ -3,13 +3,14 @@ package io.stratagraph.transaction.cache;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.IdList;
 import io.stratagraph.protocol.storage.ReadOperation;
-import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.cache.FrequencySketch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 
 /**
- * Selects the misses of one lane that become fills, and passes them to the cache's loop, one bounded list at a time.
+ * Selects the misses of one lane that become fills, and holds a bounded number of them for the next tick of the cache's loop.
  *
  * <p>A fill costs several times as much as the read of a key. So fills spend a <b>budget</b>, which look-ups and time earn. A cache that
  * is cold or too small then adds a bounded share to the cost of the reads.
@@ -29,27 +30,20 @@ final class MissQueue {
 
     private record Miss(ReadOperation operation, ElementId vertex, Outcome outcome) {}
 
-    private final FrontCache cache;
-    private final EventLoop loop;
     private final FrequencySketch missCounts;
-    private List<Miss> misses = new ArrayList<>();
-
-    /** Whether the cache's loop has yet to take the last list. */
-    private volatile boolean isReporting;
-
-    private boolean isReportScheduled;
+    private final BlockingQueue<Miss> misses = new ArrayBlockingQueue<>(MAX_MISS_COUNT);
     private long budget = MAX_BUDGET;
-    private long lastReportNanos;
+    private long lastEarnNanos;
 
-    MissQueue(FrontCache cache, EventLoop loop) {
-        this.cache = cache;
-        this.loop = loop;
-        this.missCounts = new FrequencySketch(cache.options.capacityBytes() / CAPACITY_PER_SKETCH_BYTE);
-        this.lastReportNanos = loop.getNanos();
+    MissQueue(CacheOptions options, long nowNanos) {
+        this.missCounts = new FrequencySketch(options.capacityBytes() / CAPACITY_PER_SKETCH_BYTE);
+        this.lastEarnNanos = nowNanos;
     }
 
-    void recordLookups(int count) {
-        budget = Math.min(MAX_BUDGET, budget + count);
+    void earnBudget(int lookupCount, long nowNanos) {
+        long earnedCount = (nowNanos - lastEarnNanos) / NANOS_PER_BUDGET_UNIT;
+        lastEarnNanos += earnedCount * NANOS_PER_BUDGET_UNIT;
+        budget = Math.min(MAX_BUDGET, budget + earnedCount + lookupCount);
     }
 
     /** A first miss suffices while memory and budget are plentiful. Otherwise a key must have missed recently, and twice to evict. */
@@ -58,31 +52,16 @@ final class MissQueue {
         boolean isPlentiful = budget > MAX_BUDGET / 2;
         int minMissCount = (isCacheFull ? 2 : 1) + (isPlentiful ? 0 : 1);
         if (budget >= cost
-                && misses.size() < MAX_MISS_COUNT
-                && missCounts.incrementCount(ids.getHash(index) + target) >= minMissCount) {
+                && missCounts.incrementCount(ids.getHash(index) + target) >= minMissCount
+                && misses.offer(new Miss(operation, ids.get(index), outcome))) {
             budget -= cost;
-            misses.add(new Miss(operation, ids.get(index), outcome));
-        }
-        if (!isReportScheduled) {
-            isReportScheduled = true;
-            loop.runBeforeFlush(this::reportMisses);
         }
     }
 
-    private void reportMisses() {
-        isReportScheduled = false;
-        long earnedCount = (loop.getNanos() - lastReportNanos) / NANOS_PER_BUDGET_UNIT;
-        lastReportNanos += earnedCount * NANOS_PER_BUDGET_UNIT;
-        budget = Math.min(MAX_BUDGET, budget + earnedCount);
-        if (misses.isEmpty() || isReporting) {
-            return;
-        }
-        List<Miss> reported = misses;
-        misses = new ArrayList<>();
-        isReporting = true;
-        cache.loop.execute(() -> {
-            isReporting = false;
-            reported.forEach(miss -> cache.filler.requestFill(miss.operation, miss.vertex, miss.outcome));
-        });
+    /** Runs on the cache's loop. */
+    void requestFills(CacheFiller filler) {
+        List<Miss> taken = new ArrayList<>();
+        misses.drainTo(taken);
+        taken.forEach(miss -> filler.requestFill(miss.operation, miss.vertex, miss.outcome));
     }
 }
