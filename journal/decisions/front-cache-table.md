@@ -34,7 +34,7 @@ Two guesses were wrong. The warm-up did run the cache. With one lane, the monito
 | Pending changes | The entry becomes an object until its merge, and keeps its value after each commit | Only the base and the newest value. That was built: reads at the stable timestamp precede the newest commit of a hot key, and applied up to 32 changes to a 10 KB list each |
 | Order of a list | That of storage's keys, with a flag for whether it is also the order of the values | The order of the values, which selected other edges than storage for mixed types |
 | Fills | A budget that look-ups earn, and a bounded queue | The second miss alone, which does not stop a cache that is too small from thrashing |
-| Syncs | Twice per lag of the stable timestamp. A write's read of one or two keys goes to storage | One per timestamp, which the reads of `mergeE` would force |
+| Syncs | Twice per lag of the stable timestamp, and at least every 10 ms. A write's read of one or two keys goes to storage | One per timestamp, which the reads of `mergeE` would force |
 
 The earlier entry rejected a log because updates would cycle it. They do, but an entry that is written 64 times without a read now leaves, and cleaning costs 5% of the cache's loop.
 
@@ -47,9 +47,10 @@ One run each, on the small cluster at 12,000/s. Other changes landed between the
 | First cache | 5,992 | About 40 | 50 | 0.12 | Failed |
 | The log, one entry per direction, hits into columns | 11,739 | 21 | 23 | 0.07 | 30 |
 | Prefetching in loops of their own | 12,000 | Not separated | 22 | 0.13 | 6.8 |
-| The [replicated filter](replicated-filter.md), [stable timestamps](stable-timestamps.md) and paced syncs | 12,000 | 12 | 14 | 0.07 | 5.9 |
+| The [replicated filter](replicated-filter.md), [stable timestamps](../../docs/transactions.md#the-stable-timestamp) and paced syncs | 12,000 | 12 | 14 | 0.07 | 5.9 |
 
-QUIET
+On the quiet host, the third version ran once at 90,000/s with three lanes, and still lost on the front server: 132 us against 95 without the cache, while storage took 90 against 107.
+It had neither the filter nor the sync at the fresh timestamp. Its capacity was 68,103/s against 68,906, at a traversal p50 of 6.2 ms against 7.8.
 
 ## Against the roofline
 
@@ -57,7 +58,11 @@ One thread, 180 partitions, 1.8 million entries in 630 MB, uniform keys. Each ce
 
 | Per key | First cache, ns | Now, ns | The same with 1,000 keys | Allocated bytes |
 | --- | --- | --- | --- | --- |
-MICRO
+| Test of a row | 455 to 502 | 204 to 224 | 95 to 138 | 36 |
+| The same, rejected by a filter | | 38 to 56 | 29 to 34 | 12 |
+| Six neighbors over three labels | 1,482 to 1,573 | 415 to 551 | 230 to 510 | 174, with the results |
+| Change to an uncached key | 181 to 192 | 106 to 157 | | 45 |
+| Change to a cached key, with its merge | 2,467 to 2,739 | 1,437 to 1,830 | | 1,600 |
 
 The first column is from the earlier entry, on another overloaded host. A hit needs two dependent loads from main memory, which overlap within a step. In a real lane, a step has about five
 located keys, so those loads were still a third of the look-ups, at 320 ns per key. That is the floor of this layout on that host.
@@ -66,7 +71,7 @@ Prefetching first gained little: with hashing and probing in the same loop as th
 I expected the scratch arrays to be cheapest when reused. Fresh ones were about a fifth faster, probably because G1 fences each store of a reference into an old array.
 
 A change takes 55 bytes in the stream instead of 73, since it names its vertex once and uses the partition's tokens. At 150,000 payments a second, that is 25 MB/s for each front server,
-and the last two rows times 450,000. The goal of tens of nanoseconds for an uncached change is missed on this host.
+and 5 to 7% of a core if no key is cached, or 65 to 82% if all are. The goal of tens of nanoseconds for an uncached change is missed on this host.
 
 ## The overlapped timestamp
 

@@ -8,6 +8,8 @@ written more often than one front server reads it. It knew only integer ids and 
 
 ## Decision
 
+This first version was slower than no cache. [front-cache-table](front-cache-table.md) has the cause, and replaces its table, its keys and its order of lists.
+
 [docs/front-cache.md](../../docs/front-cache.md) has the protocol. These choices differ from the prototype's.
 
 | Question | Chosen | Rejected, and why |
@@ -68,7 +70,7 @@ Its model checked that each read is a snapshot, and has every acknowledged write
 3. `W`, a slow write whose attempt timestamp is below `s`, now locks `k`, and commits at or below `s`.
 4. `S` reads `k` and `x`. It sees `W`, and not `T`.
 
-So `R` precedes `W`, `W` precedes `S`, `S` precedes `T`, and `T` ended before `R` began. This is an argument, and was not run. With two round trips, the sync of `R` raises `W` above `T`.
+So `R` precedes `W`, `W` precedes `S`, `S` precedes `T`, and `T` ended before `R` began. A [model](front-cache-table.md#the-overlapped-timestamp) later confirmed it. With two round trips, the sync of `R` raises `W` above `T`.
 Every repair that I found makes `W` obtain a timestamp after it has locked, which adds a round trip to writes. The same holds for closing timestamps ahead of the metadata partition.
 Sending the timestamp from the metadata leader through the storage nodes would save half a round trip, and keeps the order.
 
@@ -85,4 +87,4 @@ The leader's own check of the epoch is not covered: 600 such seeds pass without 
 
 One run of the fault runner for 300 s, with `--front-cache-percent=20` and 200 benchmark operations a second, found no violation.
 
-After the rules for hot keys, about 800 seeds of `--lose-majority` passed without the epoch of an entry. That rule still needs a scripted test.
+After the rules for hot keys, about 800 seeds of `--lose-majority` passed without the epoch of an entry. Both rules have a scripted test now.

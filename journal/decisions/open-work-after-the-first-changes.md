@@ -4,9 +4,8 @@ What the first changes after 0.3.0 left open, and the traps that they uncovered.
 
 ## Front cache
 
-- One loop applies the whole stream, at about 200 ns per uncached change and 2.5 us per cached one on a busy host. At 150,000 writes/s that is a core, and a saturated loop delays every hit.
-- The stream is 73 bytes per change, or 30 MB/s per front server. Nothing stops fills or syncs at a low hit ratio. A leader change discards a partition's entries.
-- The differential and Gherkin tests have not run with the cache.
+- One loop applies the whole stream. At 150,000 writes/s to keys that are all cached, that is most of a core, and a saturated loop delays every hit. A cached change copies its entry three times.
+- The stream is 55 bytes per change, or 25 MB/s per front server. A leader change discards a partition's entries and filters.
 
 ## Splits
 
