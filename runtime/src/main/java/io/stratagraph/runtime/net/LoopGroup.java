@@ -106,6 +106,7 @@ public final class LoopGroup implements AutoCloseable {
     private final class LoadSampler implements Runnable {
         private final ThreadPolicy policy;
         private final long[] startBusyNanos = new long[loops.size()];
+        private final long[] startBackgroundNanos = new long[loops.size()];
         private long startNanos = System.nanoTime();
 
         LoadSampler(ThreadPolicy policy) {
@@ -117,12 +118,16 @@ public final class LoopGroup implements AutoCloseable {
             long windowNanos = System.nanoTime() - startNanos;
             startNanos += windowNanos;
             double[] utilizations = new double[startBusyNanos.length];
+            double foregroundUtilization = 0;
             for (int index = 0; index < startBusyNanos.length; index++) {
                 long busyNanos = loops.get(index).getIterationNanos() - startBusyNanos[index];
                 startBusyNanos[index] += busyNanos;
                 utilizations[index] = Math.min(1, (double) busyNanos / windowNanos);
+                long backgroundNanos = loops.get(index).ownThread.getBackgroundNanos() - startBackgroundNanos[index];
+                startBackgroundNanos[index] += backgroundNanos;
+                foregroundUtilization = Math.max(foregroundUtilization, (double) (busyNanos - backgroundNanos) / windowNanos);
             }
-            policy.recordWindow(utilizations);
+            policy.recordWindow(foregroundUtilization, utilizations);
             setThreadCount(policy.getThreadCount());
         }
     }

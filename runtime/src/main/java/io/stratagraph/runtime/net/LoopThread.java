@@ -1,5 +1,6 @@
 package io.stratagraph.runtime.net;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
 import java.lang.management.ManagementFactory;
@@ -32,6 +33,8 @@ final class LoopThread {
     /** Between iterations, twice their total time. During one, that minus twice its start time, plus 1, so that one read suffices. */
     private volatile long busyState;
 
+    private final AtomicLong backgroundNanos = new AtomicLong();
+
     // The following fields are confined to the thread.
     private final List<NettyLoop> loops = new ArrayList<>();
     private boolean isEndRequested;
@@ -58,6 +61,11 @@ final class LoopThread {
     long getIterationNanos() {
         long state = busyState;
         return ((state & 1) == 0 ? state : state + 2 * System.nanoTime()) >> 1;
+    }
+
+    /** Returns the part of {@link #getIterationNanos} that background tasks took. Thread-safe. */
+    long getBackgroundNanos() {
+        return backgroundNanos.get();
     }
 
     /** Starts running {@code loop}, which has been handed to this thread. Thread-safe. */
@@ -111,7 +119,9 @@ final class LoopThread {
         isWakeUpRequested.set(false);
         loops.forEach(NettyLoop::runForegroundTasks);
         flushOutput();
+        long startNanos = System.nanoTime();
         loops.forEach(NettyLoop::runBackgroundTasks);
+        backgroundNanos.addAndGet(System.nanoTime() - startNanos);
         flushOutput();
         isEndRequested = false;
         busyState = 2 * getIterationNanos();

@@ -9,45 +9,55 @@ class ThreadPolicyTest {
 
     @Test
     void addsThreadsWithinAFewWindowsOfSaturation() {
-        recordWindows(3, 1, 0, 0);
+        recordWindows(5, 1, 1, 0, 0);
 
         assertThat(policy.getThreadCount()).isEqualTo(3);
     }
 
     @Test
     void addsNoThreadForOnePause() {
-        recordWindows(10, 0.3, 0, 0);
-        recordWindows(1, 1, 0, 0);
-        recordWindows(1, 0.3, 0, 0);
+        recordWindows(100, 0.6, 0.6, 0, 0);
+        recordWindows(1, 1, 1, 0, 0);
+        recordWindows(1, 0.6, 0.6, 0, 0);
 
         assertThat(policy.getThreadCount()).isEqualTo(1);
     }
 
     @Test
-    void removesThreadsOneAtATimeAfterLastingLightLoad() {
-        recordWindows(3, 1, 0, 0);
+    void addsThreadsOnlyForBackgroundWorkThatLasts() {
+        recordWindows(100, 0.5, 0.5, 0, 0);
 
-        recordWindows(ThreadPolicy.SHRINK_WINDOW_COUNT - 2, 0.2, 0.2, 0.2);
-        recordWindows(1, 0.9, 0.9, 0.9);
+        recordWindows(8, 0.5, 1, 0, 0);
+        assertThat(policy.getThreadCount()).isEqualTo(1);
+        recordWindows(20, 0.5, 1, 0, 0);
         assertThat(policy.getThreadCount()).isEqualTo(3);
-        recordWindows(1, 0.2, 0.2, 0.2);
+    }
+
+    @Test
+    void removesThreadsOneAtATimeAfterLastingLightLoad() {
+        recordWindows(5, 1, 1, 0, 0);
+
+        recordWindows(ThreadPolicy.SHRINK_WINDOW_COUNT - 2, 0.4, 0.4, 0.4, 0.4);
+        recordWindows(1, 1, 1, 1, 1);
+        assertThat(policy.getThreadCount()).isEqualTo(3);
+        recordWindows(1, 0.4, 0.4, 0.4, 0.4);
         assertThat(policy.getThreadCount()).isEqualTo(2);
-        recordWindows(3 * ThreadPolicy.SHRINK_WINDOW_COUNT, 0.3, 0.1, 0);
+        recordWindows(3 * ThreadPolicy.SHRINK_WINDOW_COUNT, 0.5, 0.5, 0.3, 0);
         assertThat(policy.getThreadCount()).isEqualTo(1);
     }
 
     @Test
     void keepsThreadsThatWouldOverloadOneTogether() {
-        recordWindows(3, 1, 0, 0);
+        recordWindows(5, 1, 1, 0, 0);
 
-        recordWindows(3 * ThreadPolicy.SHRINK_WINDOW_COUNT, 0.4, 0, 0.35);
+        recordWindows(3 * ThreadPolicy.SHRINK_WINDOW_COUNT, 0.5, 0.5, 0, 0.45);
 
         assertThat(policy.getThreadCount()).isEqualTo(3);
     }
 
-    private void recordWindows(int count, double... utilizations) {
+    private void recordWindows(int count, double foregroundUtilization, double... utilizations) {
         for (int window = 0; window < count; window++) {
-            policy.recordWindow(utilizations);
+            policy.recordWindow(foregroundUtilization, utilizations);
         }
     }
 }
