@@ -125,7 +125,8 @@ public final class LoopGroup implements AutoCloseable {
                 utilizations[index] = Math.min(1, (double) busyNanos / windowNanos);
                 long backgroundNanos = loops.get(index).ownThread.getBackgroundNanos() - startBackgroundNanos[index];
                 startBackgroundNanos[index] += backgroundNanos;
-                foregroundUtilization = Math.max(foregroundUtilization, (double) (busyNanos - backgroundNanos) / windowNanos);
+                foregroundUtilization =
+                        Math.max(foregroundUtilization, (double) (busyNanos - backgroundNanos) / windowNanos);
             }
             policy.recordWindow(foregroundUtilization, utilizations);
             setThreadCount(policy.getThreadCount());
