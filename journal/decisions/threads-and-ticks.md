@@ -30,7 +30,58 @@ I take the rest to be cold caches and branch predictors; the machine has no coun
 | A busy lane passes requests on (`LaneSelector`) | Eight connections on three lanes are uneven, and one connection used one lane |
 | Ticks of 1 ms from a send interval of 1 ms, or 4 ms on stateful nodes (`TickSchedule`) | They bound the wake-ups of a thread, and cost latency only where frames already wait |
 
-RESULTS
+## Each change by itself
+
+A quiet host of 32 cores ran 4 front, 6 storage and 4 index nodes on 2 million edges, without the cache, and switched variants in the running cluster.
+**Each figure is one slice of 2 s**, and two slices of the same variant differed by up to 15% in CPU. No answer was wrong. A cell has the front's and storage's us per operation, then the traversals' p50 in ms.
+
+| Variant, with two storage loops | 2 lanes, 45,000/s | 3 lanes, 45,000/s | 2 lanes, 90,000/s | 2 lanes, 1,000/s |
+| --- | --- | --- | --- | --- |
+| Hand-overs for writes, and the unbounded wait for lanes | 129, 162; 7.1 | 165, 167; 7.6 | 79, 100; 15 | 1,098, 1,934; 2.3 |
+| Direct writes and the bounded wait | 126, 175; 6.8 | 164, 190; 7.7 | 80, 92; 13 | 1,017, 1,844; 1.9 |
+| And no wait for other lanes at all | | | 80, 102; 15 | |
+| Both storage loops on one thread | 128, 136; 8.1 | Overloaded | Overloaded | 941, 1,331; 1.9 |
+| That, and ticks of 1 ms on front servers | 104, 135; 11 | 119, 118; overloaded | | |
+
+The run with three lanes lost much time to the hypervisor. With one lane and one loop at 45,000/s, ticks took the front from 81 to 70 us and the p50 from 8.1 to 10 ms, at an equal p99 of 18 ms.
+Flushing clients in every iteration, instead of at an interval, changed nothing there: 79 us.
+
+On a shared host, one front server with three lanes and the cache, at 14,000/s, three alternating slices of 3 s:
+
+| Variant | Front, us per operation | Wake-ups of a lane per second | Traversal p50; p99, ms |
+| --- | --- | --- | --- |
+| No ticks | 102 | 3,200 to 3,600 | 2.9; 13.2 |
+| Ticks | 79 | 1,400 to 1,600 | 5.0; 15.5 |
+| No ticks, each thread pinned to a core | 110 | 3,800 to 4,100 | 2.2; 13.1 |
+
+With 16 storage nodes and a send interval of 4 ms, as a stand-in for a large cluster, a storage node's loops woke 1,540 times a second on two threads, and 1,000 on a shared one.
+Ticks changed nothing there, because the eight cores of that run were overloaded and the threads already woke only about once per millisecond. Their gain with many peers is therefore an estimate.
+
+## Capacity
+
+One search on the quiet host, at `d9440949`, which has three lanes, two storage loops and no ticks:
+
+| | Operations/s | Per core | Front; storage; index, us | Traversal p50; p99, ms |
+| --- | --- | --- | --- | --- |
+| One loop per node, [earlier](../measurements/capacity-of-the-first-changes.md) | 49,883 | 5,629 | 74; 94; 12 | 8.6; 18.2 |
+| The new defaults | 68,906 | 3,939 | 114; 130; 10 | 7.8; 18.0 |
+| The same at 45,000/s | | 2,918 | 151; 179; 13 | 5.0; 12.2 |
+| The same at 90,000/s, outside the limits | | 4,695 | 95; 107; 11 | 8.8; 28.9 |
+
+**The capacity rose by 38%, and the operations per core fell by 30%.** The p99 limit ends the search before the threads are saturated, and a thread with time makes small batches.
+Beyond about 24 busy cores, threads also waited 200 to 600 us for a core per wake-up, so this host cannot use all 32.
+
+## The profile against the roofline
+
+Shares of a front server with three lanes and the cache, on a shared host:
+
+| | Wake-ups: `epoll`, `eventfd` | Sends and receives | The transport's and Netty's Java code | Total, us per operation |
+| --- | --- | --- | --- | --- |
+| 14,000/s, no ticks | 15% | 15% | 10% | 100 |
+| Saturated | 2% | 4% | 6% | 89 |
+
+With one wake-up per thread and millisecond, and one frame each way per peer and client connection, a front server would need about 0.35 cores for all three columns. That is 10 us at 34,000/s, and about what
+a saturated one uses. Below saturation the fixed costs are four times that, and they buy latency.
 
 ## What failed, and what was not built
 
@@ -39,11 +90,13 @@ RESULTS
 | Ticks of 0.5 ms | No gain: 163 us on front servers with and without, since the timer costs what it saves |
 | Ticks that other threads can interrupt | 133 us against 119 with three lanes, and 111 against 104 with two |
 | Holding a tick's output until its tasks are done | Part of the first experiment, and dropped without a figure of its own |
-| A first rule for threads: add one at 70%, remove it below 55% of two together | It failed like the prototype's. At 45,000/s two storage threads were each about half busy, and stayed apart |
+| A first rule for threads: add one at 70%, remove it below 55% of two together | It failed like the prototype's. At 45,000/s two storage threads were each about half busy, and stayed apart. The present rule kept one thread at 50% in a local run, and has no figure from a quiet host |
 | A scheduler slice of 0.1 ms for the loops (`sched_setattr`) | No gain in CPU or latency in three comparisons |
 | Moving lanes with their channels | Not built. Netty queues reads, closes and timers on a channel's old thread, and each is a race after a move |
 | Running all requests on one lane under light load | Not built. It trades one hand-over per round trip for two per request |
 | One timestamp round for all lanes | Not built. The client of those rounds is 2 to 5% of a lane |
+| Pinning each loop's thread to a core | No gain in CPU; see above |
+| `-XX:-ClassUnloadingWithConcurrentMark` | Remark pauses fell from 10 to 47 ms to under 2 ms. Not kept: growth of the metaspace then causes full collections, and the code cache is never swept. Young pauses are 3 to 7 ms, and about 1% of a front server's time with a young generation of 120 MB |
 | Choosing on a shared host | Loops waited 15 to 60% of their time for a core, and the median was three times that of a quiet host. Only counts were usable there |
 
 The stress test found one race in the first moves: a loop that moved twice in quick succession stayed in the list of the thread in between, and ran on two threads.
