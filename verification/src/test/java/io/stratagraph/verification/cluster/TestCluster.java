@@ -9,12 +9,15 @@ import io.stratagraph.runtime.NodeAddress;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.apache.commons.io.IOUtils;
 import org.apache.tinkerpop.gremlin.driver.Cluster;
 import org.apache.tinkerpop.gremlin.driver.remote.DriverRemoteConnection;
 import org.apache.tinkerpop.gremlin.process.traversal.AnonymousTraversalSource;
@@ -129,5 +132,17 @@ public final class TestCluster implements AutoCloseable {
     public synchronized void close() throws InterruptedException {
         drivers.stream().map(Cluster::closeAsync).toList().forEach(CompletableFuture::join);
         cluster.close();
+    }
+
+    /** Returns how many requests the first front server has bound from a template. */
+    public double countTemplateRequests() throws IOException {
+        NodeAddress address = getCluster().getNode("front1").toAdminAddress();
+        return IOUtils.toString(
+                        URI.create("http://%s:%d/metrics".formatted(address.host(), address.port())),
+                        StandardCharsets.UTF_8)
+                .lines()
+                .filter(line -> line.startsWith("stratagraph_front_template_requests_total"))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .sum();
     }
 }

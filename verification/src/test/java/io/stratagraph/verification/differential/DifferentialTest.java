@@ -4,12 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.client.AdminClient;
 import io.stratagraph.model.Slots;
-import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.verification.cluster.TestCluster;
-import java.io.IOException;
 import java.math.BigDecimal;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,7 +17,6 @@ import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.apache.commons.io.IOUtils;
 import org.apache.tinkerpop.gremlin.language.grammar.GremlinAntlrToJava;
 import org.apache.tinkerpop.gremlin.language.grammar.GremlinQueryParser;
 import org.apache.tinkerpop.gremlin.process.traversal.Merge;
@@ -215,8 +210,8 @@ class DifferentialTest {
                         .id());
         compareQuery(runOnOracle((_, g) -> g.V().drop()), executor);
         nextQuerySeed = getSeeds().findFirst().orElseThrow();
-        double startCount = countTemplateRequests();
-        while (countTemplateRequests() - startCount < TEMPLATE_REQUEST_COUNT && differences.isEmpty()) {
+        double startCount = cluster.countTemplateRequests();
+        while (cluster.countTemplateRequests() - startCount < TEMPLATE_REQUEST_COUNT && differences.isEmpty()) {
             for (int index = 0; index < 100; index++) {
                 compareQuery(
                         createTestCase(
@@ -225,17 +220,6 @@ class DifferentialTest {
             }
         }
         assertThat(differences).isEmpty();
-    }
-
-    private static double countTemplateRequests() throws IOException {
-        NodeAddress address = cluster.getCluster().getNode("front1").toAdminAddress();
-        return IOUtils.toString(
-                        URI.create("http://%s:%d/metrics".formatted(address.host(), address.port())),
-                        StandardCharsets.UTF_8)
-                .lines()
-                .filter(line -> line.startsWith("stratagraph_front_template_requests_total"))
-                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
-                .sum();
     }
 
     @Test

@@ -14,6 +14,7 @@ import io.stratagraph.front.server.wire.GraphBinaryFormat;
 import io.stratagraph.front.server.wire.GraphSonFormat;
 import io.stratagraph.front.server.wire.Literal;
 import io.stratagraph.front.server.wire.MessageLiterals;
+import io.stratagraph.front.server.wire.RequestSyntax;
 import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.Slots;
@@ -371,7 +372,7 @@ class RequestTemplateTest {
     private void compareMutants(byte[] message, DriverProfile driver, Random random) throws IOException {
         List<Literal> literals;
         try {
-            literals = new MessageLiterals(format, Unpooled.wrappedBuffer(message))
+            literals = new MessageLiterals(RequestSyntax.of(format), Unpooled.wrappedBuffer(message))
                     .getLiterals().stream()
                             .filter(literal -> literal.form() instanceof Literal.Binary)
                             .toList();
@@ -404,7 +405,7 @@ class RequestTemplateTest {
     private void compareTextMutants(byte[] message, DriverProfile driver, Random random) {
         List<Literal> literals;
         try {
-            literals = new MessageLiterals(format, Unpooled.wrappedBuffer(message)).getLiterals();
+            literals = new MessageLiterals(RequestSyntax.of(format), Unpooled.wrappedBuffer(message)).getLiterals();
         } catch (RuntimeException _) {
             return;
         }
@@ -449,7 +450,7 @@ class RequestTemplateTest {
         ByteBuf content = message.length % 2 == 0
                 ? Unpooled.wrappedBuffer(message)
                 : Unpooled.directBuffer().writeBytes(message);
-        RequestCompiler bound = templates.tryBindRequest(format, content, driver);
+        RequestCompiler bound = templates.tryBindRequest(RequestSyntax.of(format), content, driver);
         content.release();
         if (bound != null) {
             RequestCompiler decoded =

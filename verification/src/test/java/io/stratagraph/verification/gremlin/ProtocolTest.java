@@ -86,6 +86,22 @@ class ProtocolTest {
         cluster.close();
     }
 
+    @Test
+    void templateOfAnHttpScriptServesOtherLiterals() throws Exception {
+        String script = "g.addV('note').property(T.id, 'note-%d').property('rank', %d).values('rank')";
+        double startCount = cluster.countTemplateRequests();
+        for (int index = 1_000; index < 1_400; index++) {
+            assertThat(http.postScript(script.formatted(index, -index)).body()).contains("-" + index + "}");
+        }
+
+        assertThat(cluster.countTemplateRequests()).isGreaterThan(startCount);
+        assertThat(g.V("note-1399").values("rank").toList()).containsExactly(-1399);
+        assertThat(http.postScript(script.formatted(1_400, 1), "Idempotency-Key", "a")
+                        .body())
+                .contains("has no effect");
+        g.V().hasLabel("note").drop().iterate();
+    }
+
     private static Cluster.Builder buildDriver() {
         NodeAddress endpoint = cluster.getEndpoint(0);
         return Cluster.build(endpoint.host()).port(endpoint.port());

@@ -22,6 +22,7 @@ import io.stratagraph.front.server.lane.CommitFailureGuard;
 import io.stratagraph.front.server.lane.MessageHeader;
 import io.stratagraph.front.server.request.ClientError;
 import io.stratagraph.front.server.request.OptionNames;
+import io.stratagraph.front.server.request.RequestCompiler;
 import io.stratagraph.front.server.request.Responder;
 import io.stratagraph.front.server.websocket.SaslGate;
 import io.stratagraph.front.server.websocket.UnauthenticatedFrameLimiter;
@@ -29,6 +30,7 @@ import io.stratagraph.front.server.websocket.WebSocketHandler;
 import io.stratagraph.front.server.wire.GraphSonFormat;
 import io.stratagraph.front.server.wire.PlanTextFormat;
 import io.stratagraph.front.server.wire.RequestHeader;
+import io.stratagraph.front.server.wire.RequestSyntax;
 import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.model.StratagraphException;
@@ -290,7 +292,26 @@ public final class HttpHandler extends ChannelInboundHandlerAdapter {
                                 "no type in the Accept header is supported; use GraphSON 3 or GraphBinary 1, or a TinkerPop driver of 3.7 or 3.8 for Java, JavaScript, Python, Go or .NET. The drivers of TinkerPop 4 are not supported"));
                 return;
             }
-            dispatchQuery(login, format, this::decodeQuery);
+            RequestCompiler bound = hasKeyOutsideBody() ? null : tryBindQuery();
+            if (bound == null) {
+                dispatchQuery(login, format, this::decodeQuery);
+            } else {
+                dispatchRequest(login, format, bound);
+            }
+        }
+
+        private @Nullable RequestCompiler tryBindQuery() {
+            WireFormat messageFormat = HttpRequestReader.findMessageFormat(request);
+            if (messageFormat != null) {
+                return connection
+                        .getIntake()
+                        .tryBindMessage(
+                                RequestSyntax.of(messageFormat), sliceMessage(request.content()), identifyDriver());
+            }
+            RequestCompiler bound = connection
+                    .getIntake()
+                    .tryBindMessage(RequestSyntax.JSON_ARGUMENTS, request.content(), DriverProfile.UNKNOWN);
+            return bound == null ? null : bound.withId(generateRequestId());
         }
 
         private void reportPlan(Login login, PlanTextFormat format) {
@@ -307,25 +328,27 @@ public final class HttpHandler extends ChannelInboundHandlerAdapter {
                     .addMessage(
                             request.content(),
                             decoder,
-                            compiler -> {
-                                WireRequest query = compiler.getMessage();
-                                boolean bytecode = query.operation().equals(Tokens.OPS_BYTECODE);
-                                connection
-                                        .getLane()
-                                        .dispatcher()
-                                        .dispatch(
-                                                connection,
-                                                login,
-                                                compiler,
-                                                new HttpResponder(format, query.id(), bytecode));
-                            },
+                            compiler -> dispatchRequest(login, format, compiler),
                             failure -> sendFailure(ClientError.of(failure)));
+        }
+
+        private void dispatchRequest(Login login, WireFormat format, RequestCompiler compiler) {
+            WireRequest query = compiler.getMessage();
+            boolean bytecode = query.operation().equals(Tokens.OPS_BYTECODE);
+            connection
+                    .getLane()
+                    .dispatcher()
+                    .dispatch(connection, login, compiler, new HttpResponder(format, query.id(), bytecode));
+        }
+
+        private boolean hasKeyOutsideBody() {
+            return request.headers().names().stream().anyMatch(Query::mentionsIdempotency)
+                    || Query.mentionsIdempotency(request.uri());
         }
 
         /** Options are read only from the body, so a key elsewhere would let a resend apply twice. */
         private void checkNoKeyOutsideBody() {
-            if (request.headers().names().stream().anyMatch(Query::mentionsIdempotency)
-                    || Query.mentionsIdempotency(request.uri())) {
+            if (hasKeyOutsideBody()) {
                 throw StratagraphException.invalidRequest(
                         "an idempotency key in a header or the URL has no effect; send it as \"idempotencyKey\" in the body");
             }

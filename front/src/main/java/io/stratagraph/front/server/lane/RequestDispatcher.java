@@ -27,6 +27,7 @@ import io.stratagraph.front.server.scheduling.StarvationDetector;
 import io.stratagraph.front.server.session.SessionKey;
 import io.stratagraph.front.server.session.SessionTable;
 import io.stratagraph.front.server.wire.RequestSummary;
+import io.stratagraph.front.server.wire.RequestSyntax;
 import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.model.StratagraphException;
@@ -113,8 +114,8 @@ public final class RequestDispatcher {
 
     /** See {@link RequestTemplates#tryBindRequest}. */
     @Nullable
-    RequestCompiler tryBindRequest(WireFormat format, ByteBuf content, DriverProfile driver) {
-        RequestCompiler bound = templates.tryBindRequest(format, content, driver);
+    RequestCompiler tryBindRequest(RequestSyntax syntax, ByteBuf content, DriverProfile driver) {
+        RequestCompiler bound = templates.tryBindRequest(syntax, content, driver);
         if (bound != null) {
             metrics.recordTemplateMatch();
         }

@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.stratagraph.front.memory.MemoryCharges;
 import io.stratagraph.front.server.driver.DriverProfile;
 import io.stratagraph.front.server.request.RequestCompiler;
-import io.stratagraph.front.server.wire.WireFormat;
+import io.stratagraph.front.server.wire.RequestSyntax;
 import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.query.language.QueryLimits;
 import io.stratagraph.runtime.Futures;
@@ -44,8 +44,8 @@ public final class RequestIntake {
     }
 
     /** Returns the compiled form of {@code content} if it matches a template and overtakes no other message. */
-    public @Nullable RequestCompiler tryBindMessage(WireFormat format, ByteBuf content, DriverProfile driver) {
-        return isDecoding() ? null : connection.getLane().dispatcher().tryBindRequest(format, content, driver);
+    public @Nullable RequestCompiler tryBindMessage(RequestSyntax syntax, ByteBuf content, DriverProfile driver) {
+        return isDecoding() ? null : connection.getLane().dispatcher().tryBindRequest(syntax, content, driver);
     }
 
     /** Runs {@code decoder}, which reads {@code content}, and then one of the receivers on the loop. */

@@ -12,6 +12,7 @@ import io.stratagraph.query.plan.compiler.Compilation;
 import io.stratagraph.query.plan.compiler.QueryCompiler;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.GraphOp;
@@ -46,6 +47,15 @@ public final class RequestCompiler {
 
     public WireRequest getMessage() {
         return message;
+    }
+
+    /** Returns this request, which a template has bound, with {@code id}. */
+    public RequestCompiler withId(UUID id) {
+        return new RequestCompiler(
+                new WireRequest(id, message.operation(), message.arguments(), message.byteCount()),
+                getQuery(),
+                getOptions(),
+                ((Compilation.Planned) getCompilation()).plan());
     }
 
     /** Runs all stages. If one fails, its getter throws. */

@@ -5,12 +5,11 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.stratagraph.front.server.driver.DriverArgumentCheck;
 import io.stratagraph.front.server.driver.DriverProfile;
-import io.stratagraph.front.server.wire.GraphBinaryFormat;
 import io.stratagraph.front.server.wire.Literal;
 import io.stratagraph.front.server.wire.LiteralReader;
 import io.stratagraph.front.server.wire.MessageLiterals;
+import io.stratagraph.front.server.wire.RequestSyntax;
 import io.stratagraph.front.server.wire.TextForm;
-import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.model.Slots;
 import io.stratagraph.query.language.Query;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,9 +61,8 @@ public final class RequestTemplates {
     private final long defaultTimeoutMillis;
 
     /** What a driver may have meant differently is refused, so each has its own templates. */
-    private final Map<DriverProfile, TemplateTrie<Template>> binaryTries = new HashMap<>();
-
-    private final Map<DriverProfile, TemplateTrie<Template>> jsonTries = new HashMap<>();
+    private final EnumMap<RequestSyntax, Map<DriverProfile, TemplateTrie<Template>>> tries =
+            new EnumMap<>(RequestSyntax.class);
 
     /** The hash of the last shape that was sampled at each index, and how often it was. */
     private final long[] shapeHashes = new long[SHAPE_COUNTER_COUNT];
@@ -81,21 +80,21 @@ public final class RequestTemplates {
     }
 
     /** Returns the compiled form of {@code content}, or null if the caller must decode it. Consumes nothing. */
-    public @Nullable RequestCompiler tryBindRequest(WireFormat format, ByteBuf content, DriverProfile driver) {
+    public @Nullable RequestCompiler tryBindRequest(RequestSyntax syntax, ByteBuf content, DriverProfile driver) {
         if (content.readableBytes() > MAX_MESSAGE_BYTES) {
             return null;
         }
         // A frame that arrived in several reads is in a direct buffer.
         ByteBuf message = content.hasArray() ? content : Unpooled.wrappedBuffer(ByteBufUtil.getBytes(content));
-        if (MessageLiterals.findBodyStart(format, message) < 0) {
+        if (MessageLiterals.findBodyStart(syntax, message) < 0) {
             return null;
         }
-        RequestCompiler bound = tryMatch(format, message, driver);
+        RequestCompiler bound = tryMatch(syntax, message, driver);
         if (bound == null && ++missCount >= sampleInterval) {
             missCount = 0;
             sampleInterval = Math.min(MAX_SAMPLE_INTERVAL, sampleInterval + 1);
             try {
-                sampleMessage(format, message, driver);
+                sampleMessage(syntax, message, driver);
             } catch (RuntimeException | StackOverflowError _) {
                 // The request is invalid, or rejects a probe. Compiling it with its own literals tells which.
             }
@@ -103,8 +102,8 @@ public final class RequestTemplates {
         return bound;
     }
 
-    private @Nullable RequestCompiler tryMatch(WireFormat format, ByteBuf message, DriverProfile driver) {
-        TemplateTrie<Template> trie = getTries(format).get(driver);
+    private @Nullable RequestCompiler tryMatch(RequestSyntax syntax, ByteBuf message, DriverProfile driver) {
+        TemplateTrie<Template> trie = getTries(syntax).get(driver);
         if (trie == null) {
             return null;
         }
@@ -112,7 +111,7 @@ public final class RequestTemplates {
         LiteralReader reader = new LiteralReader(message);
         Template template = trie.find(
                 message.array(),
-                MessageLiterals.findBodyStart(format, message),
+                MessageLiterals.findBodyStart(syntax, message),
                 MessageLiterals.getEnd(message),
                 reader,
                 gapValues);
@@ -135,20 +134,23 @@ public final class RequestTemplates {
             return null;
         }
         return new RequestCompiler(
-                new WireRequest(reader.getRequestId(), template.operation, Map.of(), message.readableBytes()),
+                new WireRequest(reader.getRequestId(syntax), template.operation, Map.of(), message.readableBytes()),
                 template.prepared.getQuery(),
                 template.options,
                 plan);
     }
 
-    private Map<DriverProfile, TemplateTrie<Template>> getTries(WireFormat format) {
-        return format instanceof GraphBinaryFormat ? binaryTries : jsonTries;
+    private Map<DriverProfile, TemplateTrie<Template>> getTries(RequestSyntax syntax) {
+        return tries.computeIfAbsent(syntax, _ -> new HashMap<>());
     }
 
-    private void sampleMessage(WireFormat format, ByteBuf message, DriverProfile driver) {
-        MessageLiterals literals = new MessageLiterals(format, message);
-        RequestCompiler compiler = createCompiler(format, literals.getRequest(), driver);
-        if (!isCacheable(compiler)) {
+    private void sampleMessage(RequestSyntax syntax, ByteBuf message, DriverProfile driver) {
+        MessageLiterals literals = new MessageLiterals(syntax, message);
+        RequestCompiler compiler = createCompiler(syntax, literals.getRequest(), driver);
+        // A queryId replaces the id that such a request would be given.
+        if (!isCacheable(compiler)
+                || (syntax == RequestSyntax.JSON_ARGUMENTS
+                        && compiler.getMessage().arguments().containsKey(OptionNames.QUERY_ID))) {
             return;
         }
         List<Object> opaqueValues = createSample(compiler, literals, Map.of()).findOpaqueValues();
@@ -158,7 +160,7 @@ public final class RequestTemplates {
         }
         int[] parameterIndexes =
                 gaps.stream().mapToInt(gap -> opaqueValues.indexOf(gap.value())).toArray();
-        int bodyStart = MessageLiterals.findBodyStart(format, message);
+        int bodyStart = MessageLiterals.findBodyStart(syntax, message);
         if (!countShape(hashShape(message, bodyStart, gaps) + Arrays.hashCode(parameterIndexes))) {
             return;
         }
@@ -166,15 +168,14 @@ public final class RequestTemplates {
         PreparedQuery prepared = PreparedQuery.tryPrepare(
                 opaqueValues,
                 probes ->
-                        createSample(createCompiler(format, literals.decodeRequest(probes), driver), literals, probes),
+                        createSample(createCompiler(syntax, literals.decodeRequest(probes), driver), literals, probes),
                 options.materializesProperties());
         if (prepared == null) {
             return;
         }
         if (totalBytes + message.readableBytes() > MAX_TOTAL_BYTES) {
             // The templates that are still in use return within a few samples.
-            binaryTries.clear();
-            jsonTries.clear();
+            tries.clear();
             Arrays.fill(shapeCounts, 0);
             totalBytes = 0;
         }
@@ -182,14 +183,14 @@ public final class RequestTemplates {
         sampleInterval = MIN_SAMPLE_INTERVAL;
         Template template = new Template(
                 compiler.getMessage().operation(), options, prepared, parameterIndexes, opaqueValues.size());
-        getTries(format)
+        getTries(syntax)
                 .computeIfAbsent(driver, _ -> new TemplateTrie<>())
                 .put(message.array(), bodyStart, MessageLiterals.getEnd(message), gaps, template);
     }
 
-    private RequestCompiler createCompiler(WireFormat format, WireRequest request, DriverProfile driver) {
+    private RequestCompiler createCompiler(RequestSyntax syntax, WireRequest request, DriverProfile driver) {
         Map<?, ?> arguments =
-                DriverArgumentCheck.checkArguments(request.arguments(), driver, format instanceof GraphBinaryFormat);
+                DriverArgumentCheck.checkArguments(request.arguments(), driver, syntax == RequestSyntax.GRAPH_BINARY);
         return new RequestCompiler(request.withArguments(arguments), defaultTimeoutMillis);
     }
 

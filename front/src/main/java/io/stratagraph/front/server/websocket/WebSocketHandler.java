@@ -32,6 +32,7 @@ import io.stratagraph.front.server.request.Responder;
 import io.stratagraph.front.server.wire.GraphSonFormat;
 import io.stratagraph.front.server.wire.PingMessages;
 import io.stratagraph.front.server.wire.RequestHeader;
+import io.stratagraph.front.server.wire.RequestSyntax;
 import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.model.StratagraphException;
@@ -196,7 +197,7 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
             new FrameResponder(format, refusedId, false, text, requestNumber).sendError(RequestDispatcher.OVERLOADED);
             return;
         }
-        RequestCompiler bound = connection.getIntake().tryBindMessage(format, message, driver);
+        RequestCompiler bound = connection.getIntake().tryBindMessage(RequestSyntax.of(format), message, driver);
         if (bound != null) {
             dispatchRequest(context, format, bound, text, requestNumber);
             return;

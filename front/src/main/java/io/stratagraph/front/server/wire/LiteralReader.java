@@ -3,6 +3,7 @@ package io.stratagraph.front.server.wire;
 import io.netty.buffer.ByteBuf;
 import io.stratagraph.model.codec.ByteReader;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -40,10 +41,14 @@ public final class LiteralReader {
         return position;
     }
 
-    /** Returns the last {@link Literal.Frame#REQUEST_ID} that was read, or else the id of a GraphBinary message. */
-    public UUID getRequestId() {
+    /** Returns the id of the message, after all its literals were read. */
+    public UUID getRequestId(RequestSyntax syntax) {
         int index = message.readerIndex() + 1;
-        return requestId != null ? requestId : new UUID(message.getLong(index), message.getLong(index + Long.BYTES));
+        return switch (syntax) {
+            case GRAPH_BINARY -> new UUID(message.getLong(index), message.getLong(index + Long.BYTES));
+            case GRAPHSON -> Objects.requireNonNull(requestId);
+            case JSON_ARGUMENTS -> RequestSyntax.NO_REQUEST_ID;
+        };
     }
 
     private @Nullable Object tryReadBinary(Literal.Binary form, int start) {

@@ -20,7 +20,7 @@ public final class MessageLiterals {
 
     private static final byte VERSION_BYTE = (byte) 0x81;
 
-    private final WireFormat format;
+    private final RequestSyntax syntax;
     private final ByteBuf message;
     private final List<Literal> literals = new ArrayList<>();
     private final WireRequest request;
@@ -30,10 +30,10 @@ public final class MessageLiterals {
 
     /** Decodes {@code message}, which must have an array. Consumes nothing. */
     @SuppressWarnings("ReferenceEquality") // Another literal may equal the script.
-    public MessageLiterals(WireFormat format, ByteBuf message) {
-        this.format = format;
+    public MessageLiterals(RequestSyntax syntax, ByteBuf message) {
+        this.syntax = syntax;
         this.message = message;
-        if (format instanceof GraphBinaryFormat) {
+        if (syntax == RequestSyntax.GRAPH_BINARY) {
             GraphBinaryDecoder decoder = new GraphBinaryDecoder(message, GraphBinaryDecoder.REQUEST_TYPES);
             decoder.setLiteralVisitor(literal -> {
                 literals.add(literal);
@@ -50,14 +50,14 @@ public final class MessageLiterals {
                 literals.addAll(TextForm.findCandidates(message.array(), script.start() + Integer.BYTES, script.end()));
             }
         } else {
-            request = format.decodeRequest(message);
+            request = syntax.decodeRequest(message);
             literals.addAll(TextForm.findCandidates(message.array(), getStart(message), getEnd(message)));
         }
     }
 
     /** Returns the position in its array from which two messages of one shape are equal but for their gaps, or -1 if it is malformed. */
-    public static int findBodyStart(WireFormat format, ByteBuf message) {
-        if (!(format instanceof GraphBinaryFormat)) {
+    public static int findBodyStart(RequestSyntax syntax, ByteBuf message) {
+        if (syntax != RequestSyntax.GRAPH_BINARY) {
             return getStart(message);
         }
         return (message.readableBytes() > BINARY_HEADER_BYTES && message.getByte(message.readerIndex()) == VERSION_BYTE)
@@ -88,7 +88,7 @@ public final class MessageLiterals {
             gaps.add(createFrame(Literal.Frame.SCRIPT_LENGTH, script.start(), script.start() + Integer.BYTES));
             gaps.add(createFrame(Literal.Frame.SCRIPT_END, script.end(), script.end()));
         }
-        if (!(format instanceof GraphBinaryFormat)) {
+        if (syntax == RequestSyntax.GRAPHSON) {
             List<Literal> ids = selectLiterals(List.of(request.id()));
             UUID otherId = new UUID(~request.id().getMostSignificantBits(), 0);
             if (ids.size() != 1
@@ -111,8 +111,8 @@ public final class MessageLiterals {
 
     /** Decodes the request again, with each literal that is a key of {@code replacements} replaced. Those must not overlap. */
     public WireRequest decodeRequest(Map<Object, Object> replacements) {
-        if (!(format instanceof GraphBinaryFormat)) {
-            return format.decodeRequest(
+        if (syntax != RequestSyntax.GRAPH_BINARY) {
+            return syntax.decodeRequest(
                     Unpooled.wrappedBuffer(replaceText(getStart(message), getEnd(message), replacements)));
         }
         Map<Integer, Object> valuesByStart = new HashMap<>();
