@@ -7,7 +7,7 @@ at 9,000 operations/s, decoding took 1.8%, parsing 1.5% and compiling 6.3%. Only
 
 ## Design
 
-A template is a GraphBinary message with a gap at each literal that the compiler only copies into the plan (`OpaqueOperands`). All other bytes are compared,
+A template is a message with a gap at each literal that the compiler only copies into the plan (`OpaqueOperands`). All other bytes are compared,
 so options, aliases, types, null flags and steps need no rule of their own: a request that differs in any of them does not match, and takes the old path.
 The role is checked after binding, as before. Each driver has its own trie, because `DriverArgumentCheck` refuses different bytes for each.
 
@@ -21,6 +21,15 @@ matches. A merge needs that: with one id in its search and in `onCreate` it runs
 One miss in 16 is decoded to hash its shape, and a shape is prepared at its second, fourth, eighth sample and so on. The interval grows by one per sample up to 1,024, and starts again with each new template.
 Shapes that never repeat thus pay a failed walk of the trie and, in the end, one more decoding per 1,024 requests. A lane keeps 128 KiB of messages, and then starts again.
 
+### Literals in text
+
+GraphSON, the JSON body of an HTTP request and the text of a script have gaps too. Anything between quotes, and any number after a delimiter, is a candidate. A candidate becomes a gap if the query has as many opaque operands
+of that value as the message has candidates. The probes are then written into the text, which takes the ordinary decoder and parser again, so a candidate in a comment or in an option is found out.
+A gap accepts only spellings that mean the same in JSON and in a script. In both, only its size makes a plain integer a `Long`, so that is a form of its own, and the probes of a `Long` exceed an `Integer`.
+The length before a GraphBinary script is a gap, which a second gap of no bytes checks at the script's end.
+
+Members of `within`, of a list in `V()` and of a list or map binding are gaps, with one template per length. The gain for these forms was not timed; each match saves the decoding and compiling that are measured below.
+
 ## Options
 
 | Option | Result |
@@ -28,8 +37,8 @@ Shapes that never repeat thus pay a failed walk of the trie and, in the end, one
 | Cache plans by a hash of the decoded bytecode | Not built. It keeps the decoder and the normalizer, a third of the cost |
 | Compare a request with each template in turn, as the prototype did | Not kept. Its cost grows with the templates; a trie compares each byte once |
 | Bind by copying the plan as a tree, as the script cache did | Wrong for writes. A prefetch shares its nodes with the plan, and the executor finds nodes by identity. Binding now builds each part once |
-| Gaps inside the text of a script, for inline literals | Not built. Such scripts are compiled each time |
-| Gaps for the members of `within` and `V(list)` | Not built. A set drops equal members, so the plan depends on the values |
+| A lexer for scripts and one for JSON, to find their literals | Not built. A script inside JSON needs both, and the probes make them unnecessary |
+| Gaps for the members of `hasId(within(...))` and of a set in `V()` | Not built. A set drops equal members, so the plan depends on the values |
 
 ## Gain
 
@@ -43,7 +52,7 @@ Bytes that a front server allocates per operation, from `bin/simulate --costs`:
 | `four_hop`, windowed | 81,239 | 69,772 |
 | `merge_account`, standard | 38,293 | 33,592 |
 
-Decoding and compiling fell from 14.5 to 3.5% of a lane's time outside system calls. Matching and binding take 5.7% with the windowed mix, over half of it to rebuild the plan's records through reflection.
+Decoding and compiling fell from 14.5 to 3.5% of a lane's time outside system calls. Matching and binding take 5.7% with the windowed mix, over half of it to rebuild the plan's records through reflection, which [a hidden class](id-columns.md) has since replaced.
 [The lean request path](../measurements/lean-request-path.md) has the timed runs.
 
 ## Failures and wrong guesses

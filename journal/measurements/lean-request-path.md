@@ -63,3 +63,5 @@ Near a lane's limit, p99 about halved with both mixes. These trials are too few 
 
 The lane is still about four times its floor, and tuning single methods will not close that. With many partitions the cost is per call, so the next step is one call per node and frame, which changes the wire format. With few,
 it is the system calls and the reloading of a request's state after each of its round trips, which only fewer round trips remove.
+
+[Columns of ids](../decisions/id-columns.md) has the next changes and a later profile. It also revises the estimate for one call per node.
