@@ -67,6 +67,9 @@ One thread, 180 partitions, 1.8 million entries in 630 MB, uniform keys. Each ce
 The first column is from the earlier entry, on another overloaded host. A hit needs two dependent loads from main memory, which overlap within a step. In a real lane, a step has about five
 located keys, so those loads were still a third of the look-ups, at 320 ns per key. That is the floor of this layout on that host.
 
+Every front server applies every write, and half of them go to hot keys with long lists. A payment between 200 such accounts took 4,997; 4,318; 4,185 ns and 15.9 KB per change, with two scans and two copies of
+256 edges. With a count in the list, slack before its truncation, and 128 edges for a limit of 100, it takes 1,807; 1,103; 1,666 ns and 5.2 KB, in alternating runs.
+
 Prefetching first gained little: with hashing and probing in the same loop as the load, a row took 416 to 596 ns, and 284 to 308 with loops that only load.
 I expected the scratch arrays to be cheapest when reused. Fresh ones were about a fifth faster, probably because G1 fences each store of a reference into an old array.
 

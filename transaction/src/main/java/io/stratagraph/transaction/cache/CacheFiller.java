@@ -158,19 +158,19 @@ final class CacheFiller {
             int list = Fields.findField(cached, 0, cached.length, label);
             boolean isNew = list == Fields.NOT_FOUND;
             boolean isTooShort = !isNew && outcome == Outcome.TOO_SHORT && CachedLists.isShort(cached, list, options);
-            boolean isLong =
-                    isNew ? query.limit() > options.shortListLength() : isTooShort || CachedLists.isLong(cached, list);
-            lists.add(new Fill.ListShape(query.direction(), label, isLong));
+            ListLength length =
+                    isNew ? ListLength.forLimit(query.limit(), options) : CachedLists.getLength(cached, list);
+            lists.add(new Fill.ListShape(query.direction(), label, isTooShort ? length.getLonger() : length));
             isExtended |= isNew || isTooShort;
         }
         for (int list = 0; list < cached.length && lists.size() < MAX_LIST_COUNT; list = Fields.getEnd(cached, list)) {
             int label = Fields.getToken(cached, list);
             if (!NameTable.containsToken(labels, label)) {
-                lists.add(new Fill.ListShape(query.direction(), label, CachedLists.isLong(cached, list)));
+                lists.add(new Fill.ListShape(query.direction(), label, CachedLists.getLength(cached, list)));
             }
         }
         // The short lists then lie in the cache lines that a lookup prefetches.
-        lists.sort(Comparator.comparing(Fill.ListShape::isLong));
+        lists.sort(Comparator.comparing(Fill.ListShape::length));
         return isExtended ? lists : List.of();
     }
 

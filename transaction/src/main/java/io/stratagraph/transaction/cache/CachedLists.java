@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The packed form of the edges of one vertex and direction: one of {@link Fields} for each cached label, called a <b>list</b>.
  *
  * <pre>
- * list = nothing if the label has no edge, or flags | sort type | order key | {@link CachedEdge}*
+ * list = nothing if the label has no edge, or flags | sort type | order key | edge count | {@link CachedEdge}*
  * </pre>
  *
  * <p>Invariants: every cached edge exists, and a list that is not truncated has all. The edges are the first in the order of the leader's
@@ -22,11 +22,14 @@ final class CachedLists {
 
     private static final int TRUNCATED = 1;
 
-    /** The list is truncated at the long length instead of the short one. */
-    private static final int LONG = 2;
-
     /** No further read would make the list longer. */
-    private static final int FINAL = 4;
+    private static final int FINAL = 2;
+
+    /** The flags above these hold the {@link ListLength}. */
+    private static final int LENGTH_SHIFT = 2;
+
+    /** A list exceeds its length by up to this fraction, so that few insertions scan it for its end. */
+    private static final int SLACK_DIVISOR = 16;
 
     /** The sort type is the ordinal of the {@link OrderType} of all values of the order key, or one of these. */
     private static final int UNSORTED = OrderType.NONE.ordinal();
@@ -36,7 +39,8 @@ final class CachedLists {
     private static final int FLAGS_OFFSET = Fields.HEADER_BYTES;
     private static final int SORT_TYPE_OFFSET = FLAGS_OFFSET + 1;
     private static final int ORDER_KEY_OFFSET = SORT_TYPE_OFFSET + 1;
-    private static final int EDGES_OFFSET = ORDER_KEY_OFFSET + Short.BYTES;
+    private static final int COUNT_OFFSET = ORDER_KEY_OFFSET + Short.BYTES;
+    private static final int EDGES_OFFSET = COUNT_OFFSET + Short.BYTES;
 
     /**
      * What a fill has read of one label.
@@ -61,9 +65,12 @@ final class CachedLists {
         if (edges.isEmpty() && !prefix.isTruncated) {
             return;
         }
-        int flags =
-                (shape.isLong() ? LONG : 0) | (prefix.isTruncated ? TRUNCATED : 0) | (prefix.edges == null ? FINAL : 0);
+        int flags = (shape.length().ordinal() << LENGTH_SHIFT)
+                | (prefix.isTruncated ? TRUNCATED : 0)
+                | (prefix.edges == null ? FINAL : 0);
         writer.writeInt(orderKey);
+        Fields.writeShort(writer, 0);
+        int count = 0;
         int sortType = NO_VALUE;
         int previous = Fields.NOT_FOUND;
         for (EdgeRecord record : edges) {
@@ -74,16 +81,19 @@ final class CachedLists {
             // A replica that stores another order than the stream's leader yields no prefix of it.
             if (isFull || (previous >= 0 && CachedEdge.compareEdges(array, previous, array, edge, orderKey) >= 0)) {
                 writer.truncate(isFull ? edge : list + EDGES_OFFSET);
+                count = isFull ? count : 0;
                 flags |= TRUNCATED | FINAL;
                 sortType = isFull ? findSortType(sortType, edges, orderKey, names) : UNSORTED;
                 break;
             }
             sortType = addSortType(sortType, CachedEdge.findProperty(array, edge, orderKey));
             previous = edge;
+            count++;
         }
         boolean isUnverified = prefix.isTruncated && !prefix.isVerified;
         writer.getBuffer()[list + FLAGS_OFFSET] = (byte) flags;
         writer.getBuffer()[list + SORT_TYPE_OFFSET] = (byte) (isUnverified ? UNSORTED : sortType);
+        Fields.setShort(writer.getBuffer(), list + COUNT_OFFSET, count);
         Fields.endField(writer, list);
     }
 
@@ -101,8 +111,8 @@ final class CachedLists {
         return (getFlags(array, list) & TRUNCATED) != 0;
     }
 
-    static boolean isLong(byte[] array, int list) {
-        return (getFlags(array, list) & LONG) != 0;
+    static ListLength getLength(byte[] array, int list) {
+        return ListLength.fromOrdinal(getFlags(array, list) >>> LENGTH_SHIFT);
     }
 
     /** Returns whether the list, which must not be empty, is sorted by the descending values of {@code key}. */
@@ -112,12 +122,9 @@ final class CachedLists {
 
     /** Returns whether a new read could extend the list substantially. */
     static boolean isShort(byte[] array, int list, CacheOptions options) {
-        if ((getFlags(array, list) & (TRUNCATED | FINAL)) != TRUNCATED) {
-            return false;
-        }
-        int end = Fields.getEnd(array, list);
-        return !isLong(array, list)
-                || skipEdges(array, getFirstEdge(list), end, options.longListLength() / 2 - 1) >= end;
+        return (getFlags(array, list) & (TRUNCATED | FINAL)) == TRUNCATED
+                && (getLength(array, list) != ListLength.LONG
+                        || Fields.readShort(array, list + COUNT_OFFSET) < options.longListLength() / 2);
     }
 
     /** Returns whether {@code change} can affect neither {@code lists} nor any value that {@link #applyChange} derives from them. */
@@ -126,13 +133,24 @@ final class CachedLists {
         if (list == Fields.NOT_FOUND || !isTruncated(lists, list)) {
             return list == Fields.NOT_FOUND;
         }
+        return computeSortType(lists, list, change) == lists[list + SORT_TYPE_OFFSET] && isPastEnd(lists, list, change);
+    }
+
+    /** The newest edge of a sorted list is the first, so most changes of a long one take a single comparison. */
+    private static boolean isPastEnd(byte[] lists, int list, Change change) {
         int end = Fields.getEnd(lists, list);
         int last = getFirstEdge(list);
-        while (last < end && Fields.getEnd(lists, last) < end) {
+        if (last >= end || !followsEdge(change, lists, last)) {
+            return last >= end;
+        }
+        while (Fields.getEnd(lists, last) < end) {
             last = Fields.getEnd(lists, last);
         }
-        return computeSortType(lists, list, change) == lists[list + SORT_TYPE_OFFSET]
-                && (last >= end || CachedEdge.compareEdges(change.content(), 0, lists, last, change.orderKey()) > 0);
+        return followsEdge(change, lists, last);
+    }
+
+    private static boolean followsEdge(Change change, byte[] lists, int edge) {
+        return CachedEdge.compareEdges(change.content(), 0, lists, edge, change.orderKey()) > 0;
     }
 
     /** Returns {@code lists} after {@code change}, whose label they must have. A truncated list never extends past its end. */
@@ -153,27 +171,31 @@ final class CachedLists {
                 order == 0 ? Fields.getEnd(array, edge) : edge,
                 isInserted ? change.content() : Fields.EMPTY);
         result[list + SORT_TYPE_OFFSET] = (byte) computeSortType(array, list, change);
-        return truncateList(result, list, end + result.length - array.length, options);
+        int count = Fields.readShort(array, list + COUNT_OFFSET) + (isInserted ? 1 : 0) - (order == 0 ? 1 : 0);
+        int newEnd = end + result.length - array.length;
+        int maxCount = getLength(array, list).getEdgeCount(options);
+        setExtent(result, list, newEnd, count);
+        return count > maxCount + maxCount / SLACK_DIVISOR || newEnd - list > MAX_LIST_BYTES
+                ? truncateList(result, list, maxCount)
+                : result;
     }
 
-    /** Sets the length of {@code list}, which ends at {@code end}, and removes its excess edges. May modify {@code array}. */
-    private static byte[] truncateList(byte[] array, int list, int end, CacheOptions options) {
-        int maxLength = isLong(array, list) ? options.longListLength() : options.shortListLength();
+    /** Removes the edges of {@code list} that exceed {@code maxCount} or its bytes; there must be one. Modifies {@code array}. */
+    private static byte[] truncateList(byte[] array, int list, int maxCount) {
+        int end = Fields.getEnd(array, list);
         int keptEnd = getFirstEdge(list);
-        for (int count = 0; count < maxLength && keptEnd < end; count++) {
-            int next = Fields.getEnd(array, keptEnd);
-            if (next - list > MAX_LIST_BYTES) {
-                array[list + FLAGS_OFFSET] |= FINAL;
-                break;
-            }
-            keptEnd = next;
+        int count = 0;
+        for (; count < maxCount && Fields.getEnd(array, keptEnd) - list <= MAX_LIST_BYTES; count++) {
+            keptEnd = Fields.getEnd(array, keptEnd);
         }
-        Fields.setShort(array, list + Short.BYTES, keptEnd - list - Fields.HEADER_BYTES);
-        if (keptEnd == end) {
-            return array;
-        }
-        array[list + FLAGS_OFFSET] |= TRUNCATED;
+        array[list + FLAGS_OFFSET] |= (byte) (TRUNCATED | (count < maxCount ? FINAL : 0));
+        setExtent(array, list, keptEnd, count);
         return Fields.replaceRange(array, keptEnd, end, Fields.EMPTY);
+    }
+
+    private static void setExtent(byte[] array, int list, int end, int count) {
+        Fields.setShort(array, list + Short.BYTES, end - list - Fields.HEADER_BYTES);
+        Fields.setShort(array, list + COUNT_OFFSET, count);
     }
 
     private static byte[] addHeader(byte[] lists, int list, int orderKey) {
@@ -187,14 +209,6 @@ final class CachedLists {
 
     private static int getFlags(byte[] array, int list) {
         return isEmpty(array, list) ? 0 : array[list + FLAGS_OFFSET];
-    }
-
-    private static int skipEdges(byte[] array, int start, int end, int count) {
-        int edge = start;
-        for (int remaining = count; remaining > 0 && edge < end; remaining--) {
-            edge = Fields.getEnd(array, edge);
-        }
-        return edge;
     }
 
     private static int computeSortType(byte[] array, int list, Change change) {

@@ -19,5 +19,5 @@ record Fill(
         long lockTimestamp,
         long deadlineNanos) {
     /** One list of an entry; {@code label} is a token. */
-    record ListShape(Direction direction, int label, boolean isLong) {}
+    record ListShape(Direction direction, int label, ListLength length) {}
 }

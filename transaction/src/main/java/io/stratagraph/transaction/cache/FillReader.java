@@ -102,7 +102,7 @@ record FillReader(Snapshot snapshot, CacheUpdater updater, CacheOptions options)
         if (updater.layout.migratingLabels().contains(getName(shape.label()))) {
             return CompletableFuture.completedFuture(Collections.nCopies(ids.size(), Prefix.UNCACHEABLE));
         }
-        int maxLength = shape.isLong() ? options.longListLength() : options.shortListLength();
+        int maxLength = shape.length().getEdgeCount(options);
         return snapshot.readEdges(ids, createQuery(shape, null, maxLength))
                 .thenCompose(pages -> Futures.collectAll(IntStream.range(0, ids.size())
                         .mapToObj(index -> collectEdges(pages.get(index))

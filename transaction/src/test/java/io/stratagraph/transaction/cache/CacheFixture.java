@@ -68,7 +68,7 @@ final class CacheFixture {
         ByteWriter lists = new ByteWriter();
         CachedLists.writeList(
                 lists,
-                new Fill.ListShape(Direction.OUT, token, true),
+                new Fill.ListShape(Direction.OUT, token, ListLength.LONG),
                 updater.getOrderKey(token),
                 new CachedLists.Prefix(edges, isTruncated, true),
                 names);

@@ -27,6 +27,8 @@ import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Events, fills and lookups on the cache of one partition, without a cluster. */
 class CacheUpdaterTest {
@@ -124,6 +126,28 @@ class CacheUpdaterTest {
 
         assertThat(fixture.lookUpEdges(VERTEX, newest, 15).value()).isEqualTo(first);
         assertThat(fixture.lookUpEdges(VERTEX, newest, 30).outcome()).isNotEqualTo(Outcome.HIT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1_000})
+    void keepsTheNewestEdgesOfAListThatOutgrowsItsLengthOrItsBytes(int valueLength) {
+        fixture = new CacheFixture(new CacheOptions(CAPACITY_BYTES, 32, 256, 64, Duration.ZERO, 1));
+        fixture.finishListFill(fixture.beginListFill(VERTEX, LABEL), LABEL, List.of(), false, 10);
+        AdjacencyQuery newest = new AdjacencyQuery(
+                Direction.OUT, List.of(LABEL), null, List.of(), NEWEST_FIRST, 15, AdjacencyQuery.Output.EDGES, null);
+        List<EdgeRecord> edges = new ArrayList<>();
+        for (long timestamp = 11; timestamp < 200; timestamp++) {
+            EdgeKey key = new EdgeKey(VERTEX, LABEL, ElementId.of(1), ElementId.of(timestamp), false);
+            edges.addFirst(new EdgeRecord(key, Map.of(KEY, timestamp, "note", "x".repeat(valueLength))));
+            fixture.lock(timestamp, timestamp, new Mutation.AddEdge(Direction.OUT, edges.getFirst()));
+            fixture.release(timestamp, timestamp);
+            fixture.mergeThrough(timestamp);
+
+            assertThat(fixture.lookUpEdges(VERTEX, newest, timestamp).value())
+                    .isEqualTo(edges.subList(0, Math.min(15, edges.size())));
+        }
+        assertThat(fixture.cache.table.getEntryBytes())
+                .isLessThan(Math.min(35 * (valueLength + 40), CachedLists.MAX_LIST_BYTES + 64));
     }
 
     @Test
