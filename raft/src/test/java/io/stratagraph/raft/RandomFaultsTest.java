@@ -44,7 +44,8 @@ class RandomFaultsTest {
     void keepsAppliedEntriesAndConvergesWhileSilentVotersAreDeactivated() {
         long firstSeed = Long.getLong("raft.firstSeed", 1);
         for (long seed = firstSeed; seed < firstSeed + Long.getLong("raft.seedCount", 60); seed++) {
-            new Scenario(2 * seed).deactivateSilentVoters().run();
+            new Scenario(2 * seed).deactivateSilentVoters(1).run();
+            new Scenario(2 * seed).deactivateSilentVoters(4).run();
         }
     }
 
@@ -65,6 +66,7 @@ class RandomFaultsTest {
         private final List<Member> damagedMembers = new ArrayList<>();
 
         private @Nullable Member absentMember;
+        private long maxStepNanos = 40_000_000;
 
         Scenario(long seed) {
             int voterCount = seed % 2 == 0 ? 3 : 5;
@@ -75,8 +77,9 @@ class RandomFaultsTest {
             random = simulation.getRandom();
         }
 
-        /** Isolates one node at a time, for so long that the others often deactivate it. */
-        Scenario deactivateSilentVoters() {
+        /** Isolates one node at a time, for so long that the others often deactivate it. Longer steps let more pair elections finish. */
+        Scenario deactivateSilentVoters(int stepLengthFactor) {
+            maxStepNanos *= stepLengthFactor;
             cluster.histories.forEach(history -> history.deactivationDelay = Optional.of(Duration.ZERO));
             absentMember = pickMember();
             return this;
@@ -104,7 +107,7 @@ class RandomFaultsTest {
                     absentMember = random.nextInt(200) == 0 ? pickMember() : absentMember;
                     simulation.getNetwork().isolate(absentMember.node);
                 }
-                simulation.runFor(Duration.ofNanos(random.nextLong(40_000_000)));
+                simulation.runFor(Duration.ofNanos(random.nextLong(maxStepNanos)));
             }
             simulation.getNetwork().heal();
             simulation.getNetwork().setConditions(NetworkConditions.RELIABLE);
