@@ -9,15 +9,7 @@ What the first changes after 0.3.0 left open, and the traps that they uncovered.
 
 ## Splits
 
-| Step | Trap |
-| --- | --- |
-| Begin | Creating a Raft group ends the cluster's recovery epoch, because its first election is unanimous. A target must adopt the map's epoch by a command of its own. Schema changes, shard builds and placement moves must exclude a transfer. `LoopAssignment.dropIdleLoops` runs only at the first map |
-| Copy | `FeedMethods.PULL` returns complete, sorted records with claims and both halves. `FeedLog.turnOn` starts the log without the schema, and `FeedRetention` must skip a transfer |
-| Handover | An incoming or retired partition refuses nothing yet; only routing avoids it. After a freeze, `Confirm` needs an abort record as a prepare does. A partition that stops serving must refuse `ChangeStream.sync`, and refreshes above its lease |
-| Index | A live replica adds no followers (`IntentPuller.sources`), and a reopened one follows its partitions in no order. `ShardVerifier` and `IndexRepairer` must take only serving partitions |
-| Recovery | A target does not inherit its source's digests. A target that was never created would block a recovery. After a loss of the metadata partition, `nextPartitionId` must rise above every stored id |
-| Feed | `FeedMerger` pulls only serving partitions. It must pull a retired source until it is deleted, and targets need `FeedLog.epochEnds` |
-| Status | `StatusReport.Partition` has no slot range or state, and commands of 0.3.0 refuse unknown JSON fields. The simulator's idle incoming and retired partitions must go once real splits run |
+See [what remains](online-splits.md#what-remains).
 
 ## Search refresh and the feed
 

@@ -15,6 +15,9 @@ Votes per upsert, with 32 in flight on three storage nodes. The host was overloa
 | 24 | 1.0 | 2.0 | 3.0 |
 | 96 | 1.0 | 2.0 | 3.0 |
 
+As the default, the 96 partitions again gave 1.0, 2.0 and 3.0. Two minutes of searching writes at 96 partitions, under kills, pauses, cut links, old and empty disks and schema
+changes, had no dependency cycle.
+
 The three are the vertex, the claim of the upsert guard and the witness. The threshold of 16 partitions without keys is an estimate, and was not measured.
 
 | Option | Why not |

@@ -18,5 +18,5 @@ first commit with a new id.
 | Routes of deleted partitions | Kept, and calls fail at once | Removal, after which every callback of an open call needs a check. A route is a few hundred bytes |
 | Shards of a new table | Round robin in slot order, which gives a dense table today's shards | Contiguous slots, which only merges would need |
 
-**Check.** Half of the simulator's seeds without an upgrade start with sparse, unordered ids and uneven ranges, and a quarter of those each have
-an idle incoming or retired partition. `PartitionSetTest` adds, retires and deletes empty partitions in a running cluster.
+**Check.** Half of the simulator's seeds without an upgrade start with sparse, unordered ids and uneven ranges. A quarter of those each had
+an idle incoming or retired partition, until [real splits](online-splits.md) replaced them. `PartitionSetTest` adds, retires and deletes empty partitions in a running cluster.

@@ -5,15 +5,13 @@ import picocli.CommandLine.Option;
 
 /** The options of {@code node run} that say when the cluster splits a partition by itself. The metadata leader's apply. */
 final class SplitOptions {
-    /**
-     * Added storage nodes then get partitions of their own. Off until an independent fault test of splits has passed; until then, use
-     * {@code cluster split}. See journal/decisions/online-splits.md.
-     */
     @Option(
             names = "--auto-split",
+            arity = "1",
+            paramLabel = "true|false",
             description =
                     "Split partitions when storage nodes are added or one gets large; the same on every storage node (default: ${DEFAULT-VALUE}).")
-    private boolean isAutomatic;
+    private boolean isAutomatic = true;
 
     @Option(
             names = "--max-partition-mib",

@@ -110,7 +110,7 @@ public final class StorageNode implements AutoCloseable {
                 PartitionKeys.getMetadataPrefix(),
                 identity.existedAtStart(),
                 rebuildDelay);
-        this.splits = new SplitCoordinator(runtime, metadata);
+        this.splits = new SplitCoordinator(runtime, firstLoop.view, metadata);
         this.peerMonitor = new PeerMonitor(runtime, firstLoop.view);
         registerHandlers(runtime.getRpc());
     }

@@ -20,10 +20,12 @@ import java.util.concurrent.CompletableFuture;
 final class RetiredPartitionCollector {
     private final Rpc rpc;
     private final UsageProbe usage;
+    private final CommonCommit commonCommit;
     private boolean isRunning;
     private int nextIndex;
 
-    RetiredPartitionCollector(Rpc rpc, UsageProbe usage) {
+    RetiredPartitionCollector(Rpc rpc, UsageProbe usage, CommonCommit commonCommit) {
+        this.commonCommit = commonCommit;
         this.rpc = rpc;
         this.usage = usage;
     }
@@ -45,7 +47,8 @@ final class RetiredPartitionCollector {
                                 && usages.stream().noneMatch(ReplicaUsage::isInUse)
                         ? isFollowed(status, partition)
                         : CompletableFuture.completedFuture(true))
-                .thenCompose(isNeeded -> isNeeded
+                .thenCompose(isNeeded -> isNeeded ? CompletableFuture.completedFuture(false) : commonCommit.tryCommit())
+                .thenCompose(mayDelete -> !mayDelete
                         ? CompletableFuture.completedFuture(map)
                         : leader.updateMap(current -> current.recovery().equals(map.recovery())
                                 ? SplitRules.deletePartitions(current, List.of(partition))

@@ -7,6 +7,7 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterStatus;
 import io.stratagraph.protocol.cluster.ClusterStatus.NodeReport;
+import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.cluster.NodeStatus;
 import io.stratagraph.protocol.split.SplitMethods;
@@ -65,11 +66,11 @@ public final class SplitCoordinator implements AutoCloseable {
     /** Why the automatic split that is due has not started. */
     private @Nullable String notice;
 
-    public SplitCoordinator(NodeRuntime runtime, MetadataService metadata) {
+    public SplitCoordinator(NodeRuntime runtime, ClusterView view, MetadataService metadata) {
         this.runtime = runtime;
         this.metadata = metadata;
         this.usage = new UsageProbe(runtime.getRpc());
-        this.collector = new RetiredPartitionCollector(runtime.getRpc(), usage);
+        this.collector = new RetiredPartitionCollector(runtime.getRpc(), usage, new CommonCommit(runtime, view));
         this.timer = runtime.getLoop().scheduleRepeating(TICK_NANOS, this::runTick);
         runtime.getRpc().register(SplitMethods.SPLIT, (_, request) -> requestSplit(request));
         runtime.getRpc().register(SplitMethods.END_TRANSFER, (_, end) -> endTransfer(end));

@@ -287,6 +287,30 @@ class SplitFaultTest {
         splits.assertConsistent();
     }
 
+    /** The only commit that the old disk lacks was with the deleted partition. */
+    @Test
+    void lossOfACommitWithADeletedSourceNeedsConsent() {
+        splits = new SplitCluster(new ClusterShape(4, 2, 2, 1, 2), SplitCluster.createSchema());
+        bindFields();
+        cluster.runForSeconds(1);
+        SimulatedNode node = findReplica(SOURCE);
+        SimulatedNode.DiskImage oldDisk = node.captureDisk();
+        front.write(transaction -> transaction.addEdge(SplitCluster.createEdge(vertex, splits.findVertexId(OTHER), 1)));
+        splits.splitPartition(OTHER);
+        cluster.runForSeconds(80);
+        assertThat(splits.fetchSlots().isDeleted(OTHER)).isTrue();
+
+        node.crash();
+        node.restoreDisk(oldDisk);
+        cluster.startStorageNode(node);
+        cluster.runForSeconds(10);
+
+        assertThat(pollRecovery(List.of()).listLostPartitions()).containsExactly(SOURCE);
+        pollRecovery(List.of(SOURCE));
+        cluster.runForSeconds(10);
+        splits.assertConsistent();
+    }
+
     private SimulatedNode findReplica(int partition) {
         String name = front.view.getMap().listReplicas(partition).getFirst();
         return cluster.storageNodes.stream()

@@ -25,6 +25,7 @@ import io.stratagraph.protocol.backup.BackupMethods;
 import io.stratagraph.protocol.backup.PinnedSnapshot;
 import io.stratagraph.protocol.feed.FeedCursor;
 import io.stratagraph.protocol.feed.FeedMerger;
+import io.stratagraph.protocol.feed.TransactionChanges;
 import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.split.SplitMethods;
 import io.stratagraph.protocol.storage.LabelCounts;
@@ -304,7 +305,10 @@ class SplitTest {
 
         cluster.runForSeconds(60);
         assertThat(splits.fetchSlots().isDeleted(SOURCE)).isTrue();
-        assertThat(readPage(beforeSplit).transactions()).hasSize(1);
+        assertThat(readPage(beforeSplit).transactions().stream()
+                        .flatMap(transaction ->
+                                TransactionChanges.decodeRecords(transaction.records()).changes().stream()))
+                .hasSize(1);
         assertThatThrownBy(() -> readPage(start)).hasMessageContaining("The cursor has expired");
     }
 
