@@ -91,7 +91,12 @@ public final class DefaultRaftHost implements RaftHost {
         this.transport = new PeerTransport(rpc, nodeName, address, addressResolver);
         this.restartRecords = new RestartRecords(runtime, nodeName);
         this.stallMonitor = new StallMonitor(loop.getNanos());
-        this.pacer = new ReplicationPacer(loop, rpc::getSendIntervalNanos, this::scheduleFlush);
+        // Of several loops, one runs only the metadata partition.
+        this.pacer = new ReplicationPacer(
+                loop,
+                Math.max(1, runtime.getLoopRuntimes().size() - 1),
+                rpc::getSendIntervalNanos,
+                this::scheduleFlush);
         this.metrics = new RaftMetrics(runtime.getMeterRegistry(), runtime.getLoopIndex());
         try {
             this.writeAheadLog = new WriteAheadLog(

@@ -19,13 +19,13 @@ final class ReplicationPacer {
     private static final long MIN_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     /**
-     * Under light load latency counts, and under heavy load the CPU time of the loop. The period is therefore proportional to
-     * the log's growth, and reaches its maximum at {@link #BUSY_BYTES_PER_SECOND}.
+     * Under light load latency counts, and under heavy load the CPU time of the node. The period is therefore proportional to
+     * the growth of all of its logs, and reaches its maximum at {@link #BUSY_BYTES_PER_SECOND}. Reads at the stable timestamp seldom wait for it.
      */
-    private static final long BUSY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+    private static final long BUSY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
 
-    /** About 10,000 small prepares with their decisions. */
-    private static final double BUSY_BYTES_PER_SECOND = 1_500_000;
+    /** About 15,000 small prepares with their decisions. */
+    private static final double BUSY_BYTES_PER_SECOND = 2_250_000;
 
     private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -37,6 +37,7 @@ final class ReplicationPacer {
     private static final long MAX_BACKLOG_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final EventLoop loop;
+    private final int busyLogCount;
     private final LongSupplier sendIntervalNanos;
     private final Runnable retryTask;
 
@@ -50,8 +51,10 @@ final class ReplicationPacer {
     private @Nullable Cancellable retryTimer;
     private long retryNanos;
 
-    ReplicationPacer(EventLoop loop, LongSupplier sendIntervalNanos, Runnable retryTask) {
+    /** The node has {@code busyLogCount} logs that grow about as fast as this one. */
+    ReplicationPacer(EventLoop loop, int busyLogCount, LongSupplier sendIntervalNanos, Runnable retryTask) {
         this.loop = loop;
+        this.busyLogCount = busyLogCount;
         this.sendIntervalNanos = sendIntervalNanos;
         this.retryTask = retryTask;
         this.syncDueNanos = loop.getNanos() - BURST_NANOS;
@@ -76,7 +79,7 @@ final class ReplicationPacer {
         windowByteCount += byteCount;
         long windowNanos = loop.getNanos() - windowStartNanos;
         if (windowNanos >= RATE_WINDOW_NANOS) {
-            double load = windowByteCount * 1e9 / windowNanos / BUSY_BYTES_PER_SECOND;
+            double load = busyLogCount * windowByteCount * 1e9 / windowNanos / BUSY_BYTES_PER_SECOND;
             loadPeriodNanos = Math.clamp((long) (load * BUSY_PERIOD_NANOS), MIN_PERIOD_NANOS, BUSY_PERIOD_NANOS);
             windowStartNanos += windowNanos;
             windowByteCount = 0;
