@@ -39,7 +39,14 @@ final class StableTimestamps {
     /** How far {@link #latestTimestamp} has typically passed a commit when its votes are in; {@code 0 <= estimatedLag <= MAX_LAG}. */
     private long estimatedLag;
 
+    /** The mean distance of a commit from {@link #estimatedLag}. */
+    private long lagDeviation;
+
     private long lastCommitNanos;
+    /** Due no later than the next publication or deadline of any waiter. */
+    private @Nullable Cancellable timer;
+
+    private long timerNanos;
 
     /** {@code publisher} runs a round that raises the stable timestamp to its argument. */
     StableTimestamps(EventLoop loop, LongFunction<CompletableFuture<?>> publisher) {
@@ -51,9 +58,11 @@ final class StableTimestamps {
         return stableTimestamp;
     }
 
-    /** Returns the lag with which a write that begins now probably need not wait. */
+    /** Returns the lag within which most commits are decided. The faster ones wait for it, and the slowest are not delayed. */
     long getWriteLag() {
-        return estimatedLag < MIN_LAG || loop.getNanos() - lastCommitNanos > ESTIMATE_LIFETIME_NANOS ? 0 : estimatedLag;
+        return estimatedLag < MIN_LAG || loop.getNanos() - lastCommitNanos > ESTIMATE_LIFETIME_NANOS
+                ? 0
+                : Math.min(estimatedLag + lagDeviation, MAX_LAG);
     }
 
     /** Returns the lag for a round without a write. It keeps the stable timestamp advancing for the commits in progress. */
@@ -67,9 +76,12 @@ final class StableTimestamps {
         long nowNanos = loop.getNanos();
         if (nowNanos - lastCommitNanos > ESTIMATE_LIFETIME_NANOS) {
             estimatedLag = 0;
+            lagDeviation = 0;
         }
         lastCommitNanos = nowNanos;
-        estimatedLag += (Math.clamp(latestTimestamp - commitTimestamp, 0, MAX_LAG) - estimatedLag) / SMOOTHING_COUNT;
+        long difference = Math.clamp(latestTimestamp - commitTimestamp, 0, MAX_LAG) - estimatedLag;
+        estimatedLag += difference / SMOOTHING_COUNT;
+        lagDeviation += (Math.min(Math.abs(difference), estimatedLag) - lagDeviation) / SMOOTHING_COUNT;
     }
 
     /** Takes the values of a confirmed grant. {@link #resumeWaiters} must follow. */
@@ -86,7 +98,7 @@ final class StableTimestamps {
         waiters = new ArrayList<>();
         for (Waiter waiter : previous) {
             if (isStable(waiter.timestamp)) {
-                waiter.finish(true);
+                waiter.complete(true);
             } else {
                 waiters.add(waiter);
             }
@@ -98,19 +110,53 @@ final class StableTimestamps {
         if (isStable(timestamp)) {
             return STABLE;
         }
-        Waiter waiter = new Waiter(timestamp, deadlineNanos);
-        waiters.add(waiter);
+        long nowNanos = loop.getNanos();
         // An earlier request would shorten the lag of the whole cluster.
         long writeLag = getWriteLag();
         long delayNanos = Math.min(
                 Timestamps.toNanos(Math.min(writeLag, timestamp + writeLag - latestTimestamp)),
-                (deadlineNanos - loop.getNanos()) / 4);
-        if (delayNanos > 0) {
-            waiter.timer = loop.schedule(delayNanos, waiter::publishUntilDeadline);
-        } else {
-            waiter.publishUntilDeadline();
-        }
+                (deadlineNanos - nowNanos) / 4);
+        Waiter waiter = new Waiter(timestamp, nowNanos + delayNanos, deadlineNanos);
+        waiters.add(waiter);
+        advanceWaiter(waiter, nowNanos);
         return waiter;
+    }
+
+    /** Requests the timestamp of {@code waiter} if that is due, and schedules its next step. */
+    private void advanceWaiter(Waiter waiter, long nowNanos) {
+        if (!waiter.isPublishing && nowNanos - waiter.publicationNanos >= 0) {
+            waiter.isPublishing = true;
+            publishUntilDone(waiter);
+        }
+        long dueNanos = waiter.isPublishing ? waiter.deadlineNanos : waiter.publicationNanos;
+        if (timer == null || dueNanos - timerNanos < 0) {
+            if (timer != null) {
+                timer.cancel();
+            }
+            timerNanos = dueNanos;
+            timer = loop.schedule(Math.max(0, dueNanos - nowNanos), this::advanceWaiters);
+        }
+    }
+
+    private void advanceWaiters() {
+        timer = null;
+        long nowNanos = loop.getNanos();
+        List<Waiter> previous = waiters;
+        waiters = new ArrayList<>();
+        for (Waiter waiter : previous) {
+            if (nowNanos - waiter.deadlineNanos >= 0) {
+                waiter.complete(false);
+            } else {
+                waiters.add(waiter);
+                advanceWaiter(waiter, nowNanos);
+            }
+        }
+    }
+
+    private void publishUntilDone(Waiter waiter) {
+        if (!waiter.isDone()) {
+            publisher.apply(waiter.timestamp).whenComplete((_, _) -> publishUntilDone(waiter));
+        }
     }
 
     /** Each later grant has a higher stable timestamp, which includes the commits in the gap after this one. */
@@ -118,37 +164,16 @@ final class StableTimestamps {
         return Timestamps.roundDown(timestamp) <= stableTimestamp;
     }
 
-    private final class Waiter extends CompletableFuture<Boolean> {
+    private static final class Waiter extends CompletableFuture<Boolean> {
         final long timestamp;
-        private final long deadlineNanos;
+        final long publicationNanos;
+        final long deadlineNanos;
+        boolean isPublishing;
 
-        @Nullable
-        Cancellable timer;
-
-        Waiter(long timestamp, long deadlineNanos) {
+        Waiter(long timestamp, long publicationNanos, long deadlineNanos) {
             this.timestamp = timestamp;
+            this.publicationNanos = publicationNanos;
             this.deadlineNanos = deadlineNanos;
-        }
-
-        void publishUntilDeadline() {
-            timer = loop.schedule(Math.max(0, deadlineNanos - loop.getNanos()), () -> {
-                waiters.remove(this);
-                finish(false);
-            });
-            publish();
-        }
-
-        private void publish() {
-            if (!isDone()) {
-                publisher.apply(timestamp).whenComplete((_, _) -> publish());
-            }
-        }
-
-        void finish(boolean isStable) {
-            if (timer != null) {
-                timer.cancel();
-            }
-            complete(isStable);
         }
     }
 }

@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A transaction that dies at the read lock of an older one is prepared again with its first attempt timestamp. It thereby
  * becomes older than every reader, and may wait. To a participant, such a prepare is like one that was delayed.
  *
- * <p>A commit is reported once the stable timestamp includes it. On a busy lane, it usually does when the last vote arrives.
+ * <p>A commit is reported once the stable timestamp includes it.
  */
 public final class CommitCoordinator {
     /** Short enough that the keys of a silent coordinator are released within a second. */
