@@ -6,6 +6,8 @@ import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.RpcException;
 import io.stratagraph.runtime.RpcMethod;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,9 @@ public final class ReplicaMonitor {
     private final ClusterView view;
     private final int partition;
     private final String nodeName;
+
+    /** Nearly all calls end long before their timeout, and so never need a timer. Each tick removes those that have ended. */
+    private final List<OrderedCall<?>> untimedCalls = new ArrayList<>();
 
     /** At least 0. */
     private int openCallCount;
@@ -135,7 +140,11 @@ public final class ReplicaMonitor {
         beginCall();
         OrderedCall<R> call = new OrderedCall<>(
                 method, runtime.getRpc().call(getAddress(), method, request, maxTimeoutNanos), timeoutNanos);
-        return call.response.whenComplete((_, error) -> call.finishCall(error));
+        if (!call.startTimerIfNear(call.startNanos)) {
+            untimedCalls.add(call);
+        }
+        call.transportCall.whenComplete(call::acceptResponse);
+        return call;
     }
 
     boolean hasOpenCalls() {
@@ -144,6 +153,10 @@ public final class ReplicaMonitor {
 
     /** Returns whether the monitor needs another tick. */
     boolean tick() {
+        if (!untimedCalls.isEmpty()) {
+            long nowNanos = runtime.getLoop().getNanos();
+            untimedCalls.removeIf(call -> call.isFinished || call.startTimerIfNear(nowNanos));
+        }
         if (openCallCount == 0 && silentTickCount < PROBE_PERIOD_TICKS && !isUnreachable) {
             silentTickCount = 0;
             return false;
@@ -206,31 +219,53 @@ public final class ReplicaMonitor {
         }
     }
 
-    private final class OrderedCall<R> {
-        final CompletableFuture<R> response = new CompletableFuture<>();
+    private final class OrderedCall<R> extends CompletableFuture<R> {
+        final long startNanos = runtime.getLoop().getNanos();
+        final CompletableFuture<R> transportCall;
         private final long number = ++lastSentNumber;
-        private final long startNanos = runtime.getLoop().getNanos();
         private final RpcMethod<?, R> method;
-        private final CompletableFuture<R> transportCall;
-        private Cancellable timer;
+        private final long timeoutNanos;
+        private @Nullable Cancellable timer;
+        boolean isFinished;
 
         OrderedCall(RpcMethod<?, R> method, CompletableFuture<R> transportCall, long timeoutNanos) {
             this.method = method;
             this.transportCall = transportCall;
-            this.timer = runtime.getLoop().schedule(timeoutNanos, this::expireUnlessQueued);
-            transportCall.whenComplete((result, error) -> {
-                if (error == null) {
-                    highestAnsweredNumber = Math.max(highestAnsweredNumber, number);
-                    response.complete(result);
-                } else {
-                    response.completeExceptionally(error);
-                }
-            });
+            this.timeoutNanos = timeoutNanos;
         }
 
-        void finishCall(@Nullable Throwable error) {
-            timer.cancel();
-            transportCall.cancel(false);
+        /** Returns false, and starts no timer, if the next tick is early enough for that. */
+        boolean startTimerIfNear(long nowNanos) {
+            long remainingNanos = startNanos + timeoutNanos - nowNanos;
+            if (remainingNanos <= 2 * TICK_NANOS) {
+                timer = runtime.getLoop().schedule(Math.max(0, remainingNanos), this::expireUnlessQueued);
+            }
+            return timer != null;
+        }
+
+        void acceptResponse(R result, @Nullable Throwable error) {
+            if (error != null) {
+                failCall(error);
+            } else {
+                highestAnsweredNumber = Math.max(highestAnsweredNumber, number);
+                finishCall(null);
+                complete(result);
+            }
+        }
+
+        private void failCall(Throwable error) {
+            if (!isFinished) {
+                finishCall(error);
+                transportCall.cancel(false);
+                completeExceptionally(error);
+            }
+        }
+
+        private void finishCall(@Nullable Throwable error) {
+            isFinished = true;
+            if (timer != null) {
+                timer.cancel();
+            }
             endCall(error);
         }
 
@@ -241,7 +276,7 @@ public final class ReplicaMonitor {
                 }
                 timer = runtime.getLoop().schedule(TICK_NANOS, this::expireUnlessQueued);
             } else {
-                response.completeExceptionally(RpcException.createTimeout(
+                failCall(RpcException.createTimeout(
                         method, getAddress(), runtime.getLoop().getNanos() - startNanos));
             }
         }
