@@ -152,6 +152,10 @@ final class ClaimSet {
         getEdgeIdChange(edge).violation = () -> createEdgeIdViolation(edge);
     }
 
+    boolean isEmpty() {
+        return changes.isEmpty();
+    }
+
     List<ClaimKey> getKeys() {
         return new ArrayList<>(changes.keySet());
     }

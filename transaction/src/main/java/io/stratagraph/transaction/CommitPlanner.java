@@ -139,6 +139,9 @@ final class CommitPlanner {
 
     /** Requires the vertices to exist, in the snapshot and until the commit, unless the transaction drops them. */
     private CompletableFuture<Void> readStoredVertices(List<ElementId> ids, boolean needsProperties) {
+        if (ids.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
         return cache.readVertices(ids, needsProperties).thenAccept(records -> {
             for (int index = 0; index < ids.size(); index++) {
                 ElementId id = ids.get(index);
@@ -328,6 +331,10 @@ final class CommitPlanner {
     }
 
     private CompletableFuture<List<Mutation>> planClaims() {
+        if (claims.isEmpty() && roundedChecks.isEmpty()) {
+            mutations.addAll(writes.getExplicitMutations());
+            return CompletableFuture.completedFuture(mutations);
+        }
         CompletableFuture<?> checks = Futures.collectAll(
                 roundedChecks.stream().map(check -> check.checkOwners(state)).toList());
         return state.planClaims(claims, options.duplicates() == WriteOptions.Duplicates.KEEP)

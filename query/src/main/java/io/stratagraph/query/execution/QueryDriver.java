@@ -6,7 +6,6 @@ import io.stratagraph.query.execution.batch.TraverserBatch;
 import io.stratagraph.query.plan.PlanNode;
 import io.stratagraph.query.plan.PlanNode.MergeVertex;
 import io.stratagraph.query.plan.PlanNode.Search;
-import io.stratagraph.query.plan.Plans;
 import io.stratagraph.query.plan.QueryPlan;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
@@ -103,7 +102,7 @@ public final class QueryDriver {
         boolean startsWithSearch = first instanceof Search
                 || (first instanceof MergeVertex merge && merge.search().id() == null);
         if (!startsWithSearch
-                && !suppliesVertexId(plan)
+                && !plan.suppliesVertexId()
                 && context.transaction.tryExpectVertices(plan.prefetchedIds())) {
             return createSource();
         }
@@ -114,19 +113,6 @@ public final class QueryDriver {
                 .getPrefetchReader()
                 .readVertices(List.copyOf(plan.prefetchedIds()), VertexQuery.LABEL);
         return startsWithSearch ? createSource() : context.continueAfter(records, _ -> createSource());
-    }
-
-    /** Such a plan is often an upsert by id, whose vertex is as likely to be absent. */
-    private static boolean suppliesVertexId(QueryPlan plan) {
-        for (List<PlanNode> statement : plan.statements()) {
-            if (Plans.containsNode(
-                    statement,
-                    node -> node instanceof PlanNode.AddVertex add
-                            && add.template().id() != null)) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private void resumeQuery() {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param statements run in order; only the last has results
  * @param initialSack null without {@code withSack}
  * @param prefetchedIds the vertices that a write reads in one batch, so that its steps do not each wait for a round trip
+ * @param suppliesVertexId whether it may add a vertex with a given id. It is then often an upsert, whose vertex is as likely to be absent
  */
 public record QueryPlan(
         List<List<PlanNode>> statements,
@@ -18,6 +19,7 @@ public record QueryPlan(
         PathMode pathMode,
         @Nullable Object initialSack,
         Set<ElementId> prefetchedIds,
+        boolean suppliesVertexId,
         Report report) {
     /** What the request returns for its last statement. */
     public enum Report {

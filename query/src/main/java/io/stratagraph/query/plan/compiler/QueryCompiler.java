@@ -145,7 +145,14 @@ public final class QueryCompiler {
             plans.add(buildStatement(
                     steps, isLast ? suffix : Plans.concatenate(suffix, List.of(new Discard())), resultKeys));
         }
-        return new QueryPlan(plans, isMutating, features.getPathMode(), initialSack, literalIds, report);
+        boolean suppliesVertexId = isMutating
+                && plans.stream()
+                        .anyMatch(plan -> Plans.containsNode(
+                                plan,
+                                node -> node instanceof PlanNode.AddVertex add
+                                        && add.template().id() != null));
+        return new QueryPlan(
+                plans, isMutating, features.getPathMode(), initialSack, literalIds, suppliesVertexId, report);
     }
 
     private List<PlanNode> buildStatement(List<Instruction> steps, List<PlanNode> suffix, KeyDemand resultKeys) {

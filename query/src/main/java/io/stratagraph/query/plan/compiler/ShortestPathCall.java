@@ -76,7 +76,7 @@ public final class ShortestPathCall {
     /** Returns the plan of a query that consists of the call. */
     public static QueryPlan planCall(Map<?, ?> parameters) {
         List<PlanNode> nodes = new ShortestPathCall(parameters).buildNodes();
-        return new QueryPlan(List.of(nodes), false, PathMode.NONE, null, Set.of(), QueryPlan.Report.RESULTS);
+        return new QueryPlan(List.of(nodes), false, PathMode.NONE, null, Set.of(), false, QueryPlan.Report.RESULTS);
     }
 
     List<PlanNode> buildNodes() {
