@@ -73,6 +73,7 @@ Its model checked that each read is a snapshot, and has every acknowledged write
 So `R` precedes `W`, `W` precedes `S`, `S` precedes `T`, and `T` ended before `R` began. A [model](front-cache-table.md#the-overlapped-timestamp) later confirmed it. With two round trips, the sync of `R` raises `W` above `T`.
 Every repair that I found makes `W` obtain a timestamp after it has locked, which adds a round trip to writes. The same holds for closing timestamps ahead of the metadata partition.
 Sending the timestamp from the metadata leader through the storage nodes would save half a round trip, and keeps the order.
+A hit later lost its second round trip in another way: [stable timestamps](stable-timestamps.md).
 
 ## Checks
 
