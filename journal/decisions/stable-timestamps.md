@@ -49,6 +49,14 @@ Each row is one run on a busy host. A low quantile left too many commits undecid
 With the lag, a cache syncs at the fresh timestamp and serves the stable one, and front servers announce the fresh one to index replicas, which pull ahead.
 `FrontCacheTest` and `SearchAheadTest` drop every sync and every pull, and a frequent read still completes. An announcement is a message of its own, because the search request belongs to a released wire version.
 
+## Provisional snapshots
+
+Any timestamp at or above the stable one of a grant is a valid snapshot for the requests that preceded that grant. The lane's latest timestamp usually is, since the lag exceeds a round trip.
+A write therefore starts there at once, and checks when its grant arrives. It needs no rule about which reads are validated, which had stopped [two](write-path-cpu.md#not-built) [earlier](assumed-vertices.md) attempts at this.
+A write with one read then takes three round trips instead of four. The lane guesses only while its last round and send interval fit into the lag, and while at most an eighth of the guesses fail.
+
+Reads could do the same with a predicted stable timestamp. I did not build that: the prediction must be a round trip ahead, which would take that much from the lag, and a wrong one repeats a whole traversal just when the cluster is slow.
+
 ## Costs
 
 - A write needs the metadata partition after its votes too. If that has no leader until the deadline, a write that has committed fails as `UNKNOWN_OUTCOME:`.

@@ -45,6 +45,7 @@ public final class GraphTransaction {
     private final GraphReader prefetchReader;
     private final List<Runnable> abortListeners = new ArrayList<>(0);
     private boolean hasPlannedUpsert;
+    private boolean isProvisional;
 
     GraphTransaction(IndexClient indexClient, Snapshot snapshot, Mode mode, WriteOptions options) {
         this.snapshot = snapshot;
@@ -104,6 +105,15 @@ public final class GraphTransaction {
     /** Returns the vertices that the transaction has taken to exist before it read them, if it ever did. */
     public List<ElementId> getAssumedVertices() {
         return state == null ? List.of() : state.assumptions().getIds();
+    }
+
+    /** Returns whether the snapshot is from before the request began. The transaction is then discarded if it may lack an acknowledged write. */
+    public boolean isProvisional() {
+        return isProvisional;
+    }
+
+    void markProvisional() {
+        isProvisional = true;
     }
 
     /** Sets the isolation of the reads that follow. Ignored when read-only. */

@@ -1,9 +1,11 @@
 package io.stratagraph.transaction;
 
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.Timestamps;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.Mutation;
@@ -67,7 +69,8 @@ public final class TransactionManager {
     private final SearchingCommits searchingCommits;
     private final ContendedWrites contendedWrites;
     private final UniqueEdgeCheck uniqueEdgeCheck = new UniqueEdgeCheck();
-    private final AssumptionBudget assumptionBudget = new AssumptionBudget();
+    private final SpeculationBudget assumptionBudget = new SpeculationBudget();
+    private final SpeculationBudget snapshotBudget = new SpeculationBudget();
     private final IndexClient indexClient;
     private final boolean forwardsIntents;
     private final Counter keyReadCounter;
@@ -75,6 +78,7 @@ public final class TransactionManager {
     private final Counter commitCounter;
     private final Counter retryCounter;
     private final Counter assumptionFailureCounter;
+    private final Counter staleSnapshotCounter;
 
     public TransactionManager(NodeRuntime runtime, ClusterView view) {
         this(runtime, view, false, ReadPolicy.LEADER, SearchRefreshPolicy.OFF);
@@ -113,6 +117,18 @@ public final class TransactionManager {
         this.assumptionFailureCounter = Counter.builder("stratagraph.front.assumption.failures")
                 .description(
                         "Writes that ran again, because a vertex that they had not read was absent or they ended with an error")
+                .register(registry);
+        this.staleSnapshotCounter = Counter.builder("stratagraph.front.stale.snapshots")
+                .description(
+                        "Writes that ran again, because the stable timestamp had passed their provisional snapshot")
+                .register(registry);
+        Gauge.builder(
+                        "stratagraph.front.stable.lag",
+                        view,
+                        lane -> Timestamps.toNanos(lane.getLatestTimestamp() - lane.getStableTimestamp()) / 1e9)
+                .description("How far the snapshots of reads trail the fresh timestamp")
+                .baseUnit("seconds")
+                .tag("loop", String.valueOf(runtime.getLoopIndex()))
                 .register(registry);
     }
 
@@ -215,8 +231,13 @@ public final class TransactionManager {
 
     private CompletableFuture<GraphTransaction> beginAt(
             CompletableFuture<Long> snapshotTimestamp, Mode mode, WriteOptions options, RequestContext context) {
-        return snapshotTimestamp.thenApply(timestamp -> new GraphTransaction(
-                indexClient, new Snapshot(view, batcher, timestamp, context, new ReadCounters()), mode, options));
+        return snapshotTimestamp.thenApply(timestamp -> createTransaction(timestamp, mode, options, context));
+    }
+
+    private GraphTransaction createTransaction(
+            long timestamp, Mode mode, WriteOptions options, RequestContext context) {
+        return new GraphTransaction(
+                indexClient, new Snapshot(view, batcher, timestamp, context, new ReadCounters()), mode, options);
     }
 
     /** Like the other overload, in a context that is never closed and therefore must not reserve memory. */
@@ -414,6 +435,13 @@ public final class TransactionManager {
         }
 
         CompletableFuture<T> start() {
+            long provisionalTimestamp = mode == Mode.WRITE && isFirstAttempt && snapshotBudget.admitWrite()
+                    ? view.findProvisionalTimestamp()
+                    : 0;
+            if (provisionalTimestamp != 0) {
+                runProvisionalAttempt(provisionalTimestamp);
+                return result;
+            }
             beginAttempt().whenComplete((transaction, error) -> {
                 if (error == null) {
                     runAttempt(transaction);
@@ -422,6 +450,35 @@ public final class TransactionManager {
                 }
             });
             return result;
+        }
+
+        /** Runs the body while the timestamp is on its way. Nothing is sent or reported until that shows that no client knows of a later state. */
+        private void runProvisionalAttempt(long timestamp) {
+            long startNanos = loop.getNanos();
+            CompletableFuture<Boolean> confirmation =
+                    view.getWriteTimestamp().thenApply(_ -> view.getStableTimestamp() <= timestamp);
+            GraphTransaction transaction = createTransaction(timestamp, mode, options, context);
+            transaction.markProvisional();
+            executeBody(transaction)
+                    .whenComplete((value, error) -> confirmation.whenComplete((isConfirmed, timestampError) -> {
+                        if (timestampError == null && isConfirmed) {
+                            finishAttempt(transaction, value, error, startNanos);
+                            return;
+                        }
+                        rollBack(transaction);
+                        if (timestampError != null) {
+                            handleFailure(Futures.unwrap(timestampError));
+                            return;
+                        }
+                        snapshotBudget.recordFailure();
+                        staleSnapshotCounter.increment();
+                        if (view.getMap().recovery().isServing()) {
+                            isFirstAttempt = true;
+                            runAttempt(createTransaction(view.getLatestTimestamp(), mode, options, context));
+                        } else {
+                            start();
+                        }
+                    }));
         }
 
         /** A replica that has refused a stable timestamp for its age serves a fresh one. */
@@ -435,30 +492,36 @@ public final class TransactionManager {
         }
 
         private void runAttempt(GraphTransaction transaction) {
-            snapshotTimestamp = transaction.getTimestamp();
             long startNanos = loop.getNanos();
+            executeBody(transaction)
+                    .whenComplete((value, error) -> finishAttempt(transaction, value, error, startNanos));
+        }
+
+        private CompletableFuture<T> executeBody(GraphTransaction transaction) {
+            snapshotTimestamp = transaction.getTimestamp();
             if (isFirstAttempt && mayAssumeVertices()) {
                 transaction.getWriteState().assumptions().allowAssumptions();
             }
             isFirstAttempt = false;
             CompletableFuture<T> executed = Futures.callSafely(() -> body.apply(transaction));
-            CompletableFuture<T> planned = transaction.isReadOnly()
+            return transaction.isReadOnly()
                     ? executed
                     : executed.thenCompose(
                             value -> transaction.planUpsertConditions().thenApply(_ -> value));
-            planned.whenComplete((value, error) -> {
-                if (error != null) {
-                    rollBack(transaction);
-                    handleAttemptFailure(transaction, Futures.unwrap(error));
-                } else if (transaction.isReadOnly()) {
-                    recordReads(transaction);
-                    result.complete(value);
-                } else if (contendedWrites.enqueueIfContended(this, transaction, startNanos)) {
-                    rollBack(transaction);
-                } else {
-                    commitAttempt(transaction, value);
-                }
-            });
+        }
+
+        private void finishAttempt(GraphTransaction transaction, T value, @Nullable Throwable error, long startNanos) {
+            if (error != null) {
+                rollBack(transaction);
+                handleAttemptFailure(transaction, Futures.unwrap(error));
+            } else if (transaction.isReadOnly()) {
+                recordReads(transaction);
+                result.complete(value);
+            } else if (contendedWrites.enqueueIfContended(this, transaction, startNanos)) {
+                rollBack(transaction);
+            } else {
+                commitAttempt(transaction, value);
+            }
         }
 
         private void commitAttempt(GraphTransaction transaction, T value) {

@@ -278,6 +278,14 @@ public final class ClusterView implements AutoCloseable {
         return waitUntilServing(client -> client.getTimestampAbove(0), MAX_RECOVERY_POLL_COUNT);
     }
 
+    /**
+     * Returns the latest timestamp if it will probably prove valid as the snapshot of a write that begins now, and else 0. It has proved
+     * valid if {@link #getStableTimestamp} is not above it when a later call of {@link #getWriteTimestamp} has returned.
+     */
+    public long findProvisionalTimestamp() {
+        return map.recovery().isServing() && timestamps.mayConfirmLatest() ? getLatestTimestamp() : 0;
+    }
+
     /** Completes with true once every snapshot that is requested from then on includes {@code timestamp}, or with false at {@code deadlineNanos}. */
     public CompletableFuture<Boolean> waitUntilStable(long timestamp, long deadlineNanos) {
         return timestamps.getStableTimestamps().waitUntilStable(timestamp, deadlineNanos);

@@ -43,6 +43,7 @@ final class StableTimestamps {
     private long lagDeviation;
 
     private long lastCommitNanos;
+    private long lastGrantNanos;
     /** Due no later than the next publication or deadline of any waiter. */
     private @Nullable Cancellable timer;
 
@@ -71,6 +72,12 @@ final class StableTimestamps {
         return writeLag == 0 ? MAX_LAG : writeLag;
     }
 
+    /** Returns whether a grant that arrives within {@code delayNanos} probably has a stable timestamp below the latest fresh one. */
+    boolean staysBelowLatest(long delayNanos) {
+        return loop.getNanos() - lastGrantNanos + delayNanos
+                < Timestamps.toNanos(Math.min(getWriteLag(), latestTimestamp - stableTimestamp));
+    }
+
     /** Learns from a commit that has just been decided. */
     void recordCommit(long commitTimestamp) {
         long nowNanos = loop.getNanos();
@@ -86,6 +93,7 @@ final class StableTimestamps {
 
     /** Takes the values of a confirmed grant. {@link #resumeWaiters} must follow. */
     void acceptGrant(long grantedTimestamp, long grantedStableTimestamp) {
+        lastGrantNanos = grantedTimestamp > latestTimestamp ? loop.getNanos() : lastGrantNanos;
         latestTimestamp = Math.max(latestTimestamp, grantedTimestamp);
         stableTimestamp = Math.max(stableTimestamp, grantedStableTimestamp);
     }

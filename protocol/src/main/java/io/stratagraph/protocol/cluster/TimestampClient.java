@@ -123,6 +123,11 @@ final class TimestampClient {
         return addCaller(batch.stableCallers);
     }
 
+    /** See {@link ClusterView#findProvisionalTimestamp}. A caller waits up to one send interval for its round. */
+    boolean mayConfirmLatest() {
+        return !hasLastRoundFailed && stable.staysBelowLatest(lastRoundNanos * 3 / 2 + rpc.getSendIntervalNanos());
+    }
+
     StableTimestamps getStableTimestamps() {
         return stable;
     }

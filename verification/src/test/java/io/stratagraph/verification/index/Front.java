@@ -341,6 +341,10 @@ public final class Front {
         run(view::getSnapshotTimestamp);
     }
 
+    public long getCount(String counterName) {
+        return (long) runtime.getMeterRegistry().counter(counterName).count();
+    }
+
     public EventLoop getLoop() {
         return runtime.getLoop();
     }

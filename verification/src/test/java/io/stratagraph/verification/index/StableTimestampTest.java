@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +56,41 @@ class StableTimestampTest {
         long published = writer.run(writer.view::getSnapshotTimestamp);
         assertThat(published).isGreaterThan(freshTimestamp);
         assertThat(reader.run(reader.view::getReadTimestamp)).isGreaterThan(published);
+    }
+
+    @Test
+    void writeOfABusyLaneReadsBesideItsTimestamp() {
+        keepBusy(writer);
+        writer.run(writer.view::getWriteTimestamp);
+        IndexCluster.HeldMessages rounds =
+                cluster.holdTimestamps(message -> message.getSource().equals(writer.node));
+        List<Object> seenValues = new ArrayList<>();
+
+        CompletableFuture<Void> write = startRecordingWrite(seenValues);
+        cluster.simulation.runFor(Duration.ofMillis(5));
+
+        assertThat(seenValues).containsExactly(0L);
+        assertThat(write).isNotDone();
+        rounds.release();
+        cluster.simulation.await(write);
+        assertThat(seenValues).containsExactly(0L);
+    }
+
+    @Test
+    void writeRunsAgainIfItsProvisionalSnapshotLacksAnAcknowledgedWrite() {
+        keepBusy(writer);
+        writer.run(writer.view::getWriteTimestamp);
+        IndexCluster.HeldMessages rounds =
+                cluster.holdTimestamps(message -> message.getSource().equals(writer.node));
+        cluster.simulation.await(startWrite(reader, 1));
+        List<Object> seenValues = new ArrayList<>();
+
+        CompletableFuture<Void> write = startRecordingWrite(seenValues);
+        cluster.simulation.runFor(Duration.ofMillis(1));
+        rounds.release();
+        cluster.simulation.await(write);
+
+        assertThat(seenValues).containsExactly(0L, 1L);
     }
 
     @Test
@@ -125,6 +161,20 @@ class StableTimestampTest {
             transaction.setProperty(ElementId.of(0), Front.KEY, Front.toProperties(value));
             return CompletableFuture.completedFuture(null);
         });
+    }
+
+    /** Each attempt records the value of vertex 0, without validating it, and writes vertex 1. */
+    private CompletableFuture<Void> startRecordingWrite(List<Object> seenValues) {
+        return writer.startTransaction(transaction -> transaction
+                .getPrefetchReader()
+                .readVertices(List.of(ElementId.of(0)), VertexQuery.WHOLE)
+                .thenAccept(records -> {
+                    seenValues.add(Objects.requireNonNull(records.getFirst())
+                            .getValues(Front.KEY)
+                            .getFirst()
+                            .value());
+                    transaction.setProperty(ElementId.of(1), Front.KEY, Front.toProperties(2L));
+                }));
     }
 
     private static CompletableFuture<Void> startCreation(Front front) {

@@ -50,12 +50,12 @@ class CheckThenWriteTest {
 
     @Test
     void checksOfAPastWindowDoNotConflict() {
-        assertThat(runClients(PAST, Isolation.SERIALIZABLE, () -> TIMEOUT)).hasSize((int) attemptCount);
+        assertThat(runClients(PAST, Isolation.SERIALIZABLE, () -> TIMEOUT)).hasSize(countAttemptsAtValidSnapshots());
     }
 
     @Test
     void checksUnderSnapshotIsolationDoNotConflict() {
-        assertThat(runClients(NEWEST, Isolation.SNAPSHOT, () -> TIMEOUT)).hasSize((int) attemptCount);
+        assertThat(runClients(NEWEST, Isolation.SNAPSHOT, () -> TIMEOUT)).hasSize(countAttemptsAtValidSnapshots());
     }
 
     @Test
@@ -140,6 +140,13 @@ class CheckThenWriteTest {
         isStopped = true;
         clients.forEach(cluster.simulation::await);
         return sequences;
+    }
+
+    private int countAttemptsAtValidSnapshots() {
+        return (int) (attemptCount
+                - lanes.stream()
+                        .mapToLong(lane -> lane.getCount("stratagraph.front.stale.snapshots"))
+                        .sum());
     }
 
     private CompletableFuture<Void> repeatUntilStopped(Supplier<CompletableFuture<Void>> request) {

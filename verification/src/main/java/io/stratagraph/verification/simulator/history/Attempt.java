@@ -32,6 +32,7 @@ public final class Attempt {
     /** A view of those of its transaction. */
     private final List<ElementId> assumedVertexIds;
 
+    private final boolean isProvisional;
     private final List<Step> steps = new ArrayList<>();
     private final List<ElementId> createdVertexIds = new ArrayList<>();
     private boolean hasReceipt;
@@ -44,7 +45,9 @@ public final class Attempt {
             long snapshotTimestamp,
             Schema schema,
             @Nullable Attempt predecessor,
-            List<ElementId> assumedVertexIds) {
+            List<ElementId> assumedVertexIds,
+            boolean isProvisional) {
+        this.isProvisional = isProvisional;
         this.assumedVertexIds = assumedVertexIds;
         this.predecessor = predecessor;
         this.number = number;
@@ -145,6 +148,10 @@ public final class Attempt {
 
     Schema getSchema() {
         return schema;
+    }
+
+    boolean isProvisional() {
+        return isProvisional;
     }
 
     boolean hasReceipt() {

@@ -35,7 +35,8 @@ public final class History {
                 transaction.getTimestamp(),
                 transaction.getSchema(),
                 lastAttempts.get(transaction),
-                transaction.getAssumedVertices());
+                transaction.getAssumedVertices(),
+                transaction.isProvisional());
         lastAttempts.put(transaction, attempt);
         attempts.add(attempt);
         return attempt;

@@ -85,7 +85,8 @@ public final class HistoryChecker {
                 Attempt earlier = Objects.requireNonNull(observed.get(acknowledged.remove()));
                 latest = latest == null || getTimestamp(earlier) > getTimestamp(latest) ? earlier : latest;
             }
-            if (latest != null && attempt.getSnapshotTimestamp() < getTimestamp(latest)) {
+            boolean isDiscarded = attempt.isProvisional() && !isCommitted(attempt) && !observed.containsValue(attempt);
+            if (latest != null && !isDiscarded && attempt.getSnapshotTimestamp() < getTimestamp(latest)) {
                 throw new Violation("P2, P6: stale snapshot in %s\n  after timestamp=%d was acknowledged to %s"
                         .formatted(attempt, getTimestamp(latest), latest));
             }
