@@ -274,6 +274,10 @@ public final class SeedRun {
 
     /** Dropping every vertex at the end shows that no lock is stuck, and then that no posting or edge half remains. */
     private void checkFinalState() {
+        // A read waits only for pending writes up to its snapshot, and replicas keep the postings of the others as
+        // candidates.
+        simulation.await(
+                cluster.getReadyFronts().getFirst().call(front -> front.view().getSnapshotTimestamp()));
         executeOperation(workload.readEverything());
         indexChecker.waitUntilExact();
         indexChecker.comparePostings(
