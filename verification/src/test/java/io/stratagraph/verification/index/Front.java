@@ -74,7 +74,7 @@ public final class Front {
 
     private final Simulation simulation;
     final NodeRuntime runtime;
-    final TransactionManager transactions;
+    public final TransactionManager transactions;
 
     Front(
             Simulation simulation,

@@ -196,20 +196,9 @@ class ContendedWritesTest {
     void laterReadersOfAnUnchangedKeyAreNotStarvedByRequestsThatConflictOnItsVertex() {
         Front writer = cluster.addFront(false);
         ElementId busy = addBusyVertex(1);
-        ElementId other = addBusyVertex(LongStream.range(2, 100)
-                .filter(id -> getPartition(ElementId.of(id)) != getPartition(busy))
-                .findFirst()
-                .orElseThrow());
+        ElementId other = addBusyVertexInOtherPartition(busy);
         // Each write has several participants, so a younger batch is rejected at its lock.
-        for (int millis = 0; millis < REQUEST_COUNT; millis++) {
-            simulation.schedule(
-                    Duration.ofMillis(millis).toNanos(),
-                    () -> writer.startTransaction(transaction -> {
-                        transaction.setProperty(busy, "flag", Front.toProperties(true));
-                        transaction.setProperty(other, "flag", Front.toProperties(true));
-                        return CompletableFuture.completedFuture(null);
-                    }));
-        }
+        scheduleBlindWrites(writer, busy, other);
         List<CompletableFuture<Void>> laterReads = new ArrayList<>();
         // The first conflict in a lane is either with a lock or with a commit, so several lanes take part.
         for (int index = 0; index < 4; index++) {
@@ -233,6 +222,45 @@ class ContendedWritesTest {
                 .hasSize(100)
                 .filteredOn(read -> read.state() != Future.State.SUCCESS)
                 .hasSizeLessThan(20);
+    }
+
+    /** The locks of the blind writes overlap, so the vertex is never unlocked. */
+    @Test
+    void rejectsAWaitingPrepareOnceAHolderHasChangedWhatItRead() {
+        Front writer = cluster.addFront(false);
+        Front reader = lanes.getFirst();
+        ElementId busy = addBusyVertex(1);
+        scheduleBlindWrites(writer, busy, addBusyVertexInOtherPartition(busy));
+        simulation.runFor(Duration.ofMillis(500));
+        GraphTransaction transaction = reader.beginTransaction();
+        reader.run(() -> readKey(transaction, busy, "flag"));
+        transaction.setProperty(busy, "copy", Front.toProperties(true));
+
+        CompletableFuture<Void> commit =
+                Futures.callOnLoop(reader.getLoop(), () -> reader.transactions.commit(transaction));
+        simulation.runFor(Duration.ofMillis(50));
+
+        assertThat(commit).isCompletedExceptionally();
+        assertThat(commit.exceptionNow()).hasMessageContaining("What the transaction read changed");
+    }
+
+    private void scheduleBlindWrites(Front writer, ElementId first, ElementId second) {
+        for (int millis = 0; millis < REQUEST_COUNT; millis++) {
+            simulation.schedule(
+                    Duration.ofMillis(millis).toNanos(),
+                    () -> writer.startTransaction(transaction -> {
+                        transaction.setProperty(first, "flag", Front.toProperties(true));
+                        transaction.setProperty(second, "flag", Front.toProperties(true));
+                        return CompletableFuture.completedFuture(null);
+                    }));
+        }
+    }
+
+    private ElementId addBusyVertexInOtherPartition(ElementId busy) {
+        return addBusyVertex(LongStream.range(2, 100)
+                .filter(id -> getPartition(ElementId.of(id)) != getPartition(busy))
+                .findFirst()
+                .orElseThrow());
     }
 
     private ElementId addBusyVertex(long id) {

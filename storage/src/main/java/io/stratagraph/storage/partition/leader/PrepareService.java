@@ -210,6 +210,8 @@ public final class PrepareService {
         /** Null if the transaction has no search. */
         private @Nullable SearchCheck searchCheck;
 
+        private boolean hasWaitedForLock;
+
         Admission(Vote vote, RpcPeer coordinator, PrepareRequest request) {
             this.vote = vote;
             this.coordinator = coordinator;
@@ -273,9 +275,21 @@ public final class PrepareService {
                     new LockRequest(record, contents.mutations(), contents.accessSets(), contents.searches());
             switch (term.lockManager.findBlocker(request, minCommitTimestamp, canWait())) {
                 case Blocker.None _ -> validateAndPropose(contents, minCommitTimestamp);
-                case Blocker.Wait(PendingTransaction holder) -> term.waitForTransaction(holder, this);
+                case Blocker.Wait(PendingTransaction holder) -> waitUnlessInvalid(holder, contents);
                 case Blocker.Reject(Aborted rejection) -> reject(record.key(), vote, rejection);
                 case Blocker.Yield _ -> lockSlices.addJob(() -> testLockSlice(request, minCommitTimestamp));
+            }
+        }
+
+        /** Overlapping blind writes never release a key, and would keep an invalid prepare, with its locks elsewhere, until its deadline. */
+        private void waitUnlessInvalid(PendingTransaction holder, PrepareLoader.Contents contents) {
+            Aborted conflict =
+                    hasWaitedForLock ? PrepareValidator.findChangedRead(term.state.getGraph(), record, contents) : null;
+            hasWaitedForLock = true;
+            if (conflict == null) {
+                term.waitForTransaction(holder, this);
+            } else {
+                reject(record.key(), vote, conflict);
             }
         }
 

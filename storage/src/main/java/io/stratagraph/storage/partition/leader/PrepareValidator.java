@@ -24,13 +24,9 @@ final class PrepareValidator {
     /** Returns why the transaction cannot commit, or null. */
     static @Nullable Aborted findRejection(
             GraphStore graph, PrepareRecord record, PrepareLoader.Contents contents, RowSizes sizes) {
-        long startTimestamp = record.startTimestamp();
-        ReadCondition changed = graph.findChangedCondition(contents.conditions(), startTimestamp);
-        if (changed != null) {
-            return new Aborted(
-                    AbortReason.CONFLICT,
-                    "What the transaction read changed after startTimestamp=" + startTimestamp,
-                    changed);
+        Aborted conflict = findChangedRead(graph, record, contents);
+        if (conflict != null) {
+            return conflict;
         }
         Set<ElementId> droppedIds = Set.of();
         for (Mutation mutation : contents.mutations()) {
@@ -53,6 +49,18 @@ final class PrepareValidator {
         return oversized == null
                 ? null
                 : new Aborted(AbortReason.TOO_LARGE, VertexRecord.describeOversizedVertex(oversized), null);
+    }
+
+    /** Returns the conflict with a committed write, which no later state of {@code graph} can end, or null. */
+    static @Nullable Aborted findChangedRead(GraphStore graph, PrepareRecord record, PrepareLoader.Contents contents) {
+        long startTimestamp = record.startTimestamp();
+        ReadCondition changed = graph.findChangedCondition(contents.conditions(), startTimestamp);
+        return changed == null
+                ? null
+                : new Aborted(
+                        AbortReason.CONFLICT,
+                        "What the transaction read changed after startTimestamp=" + startTimestamp,
+                        changed);
     }
 
     /** Returns why one of {@code mutations} does not agree with the {@link Mutation.MarkVertex marks} of {@code state}, or null. */
