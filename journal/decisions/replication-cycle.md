@@ -28,6 +28,8 @@ Unless stated, a figure is from one run on a host with a load average of 30 to 7
 | **Full chunks of the intent log stay encoded** | Intent records are absent from a later profile of live allocations. Pauses were too noisy to compare |
 | A period of twice the send interval | A wrong guess: that interval was 0.1 to 0.4 ms on one host, so the period never rose above 2 ms |
 | **A period of 2 to 4 ms, by the log's growth** | A fixed 4 ms took 118 us against 123 before the cycle. Traversal p50 fell from 10.8 to 9.9 ms, and write p50 rose from 13.5 to 15.4 ms, so light load keeps 2 ms |
+| **The period follows the growth of all logs of the node** | With two loops, each saw half of the growth and synced about every 2 ms at 45,000/s, where one loop took 4 ms. A sync costs about 280 us with its hand-overs and frames. The gain is an estimated 30 to 40 us per operation at that rate, and nothing at twice the rate. **It has no timing of its own** |
+| A period of up to 6 ms | Dropped without a timing. At 100,000/s on a quiet host the p99 of writes was already 28 ms of the allowed 30 |
 | One log writer for all loops | Not built. It would save an estimated 3% with three loops |
 
 ## Bulk loads

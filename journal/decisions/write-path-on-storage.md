@@ -79,7 +79,7 @@ Storage takes 16% less at the median. This is a fixed rate on a young cluster wh
 | --- | --- |
 | Applying entries from their bytes | Followers take 2.3 us to decode, and encoding keys takes about 2. The rest of applying is cache misses, which a second implementation of each mutation would have too |
 | Write-back every 4 s on leaders too | A load of a list whose bucket has unwritten changes cannot run on the loop. At 1,000 writes/s per partition that would be an estimated 60% of the buckets instead of 20% |
-| Writes without their read round | The reads of `add_payment` and `flag_card` take storage about 7 us per write, and the front cache answers them. The expensive read is that of `mergeE`, which depends on a value |
+| Writes without their read round | The reads of `add_payment` and `flag_card` take storage only about 7 us per write. It was [built later](assumed-vertices.md) for its round trip |
 | Fewer hand-overs per sync | They are two wake-ups, about 8 us per write at this rate. Only asynchronous I/O on the loop removes them. [Earlier options](storage-cpu.md#dropped-or-not-built) for the sync itself failed |
 | Lower priority for flushes and compactions | It needs a host whose cores are all busy to show a gain, and there it could starve them. In a wall-clock profile of 70 s with two flushes per node, at most 9 of the loops' 41,507 samples were in RocksDB's mutex. The seconds of the flushes had a write p99 of 27 to 46 ms, and the others 21 to 130. **No compaction ran, so its effect is unmeasured** |
 
@@ -88,3 +88,5 @@ Storage takes 16% less at the median. This is a fixed rate on a young cluster wh
 - I expected applying to be the largest item. It was a background scan that no list of candidates had, and that a short profile can miss altogether.
 - I expected the prefetch to save 7 us. It removes that much from the look-ups, but computing each key twice takes half of it back, and the probe itself still waits for memory.
 - I expected generated codecs to halve that row. Most of it is varints, strings and the allocation of the decoded objects. Lists still make one interface call per element.
+
+[write-path-round-trips](write-path-round-trips.md) continues this entry.

@@ -20,12 +20,12 @@ final class ReplicationPacer {
 
     /**
      * Under light load latency counts, and under heavy load the CPU time of the node. The period is therefore proportional to
-     * the growth of all of its logs, and reaches its maximum at {@link #BUSY_BYTES_PER_SECOND}. Reads at the stable timestamp seldom wait for it.
+     * the growth of all of its logs, and reaches its maximum at {@link #BUSY_BYTES_PER_SECOND}.
      */
-    private static final long BUSY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
+    private static final long BUSY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
-    /** About 15,000 small prepares with their decisions. */
-    private static final double BUSY_BYTES_PER_SECOND = 2_250_000;
+    /** About 10,000 small prepares with their decisions. */
+    private static final double BUSY_BYTES_PER_SECOND = 1_500_000;
 
     private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
