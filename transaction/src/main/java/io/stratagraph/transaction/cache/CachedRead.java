@@ -80,10 +80,15 @@ final class CachedRead implements Runnable, BatchLookup.MissListener {
     private int lookUpKeys(@Nullable IntArrayList indexes) {
         int keyCount = indexes == null ? query.ids().size() : indexes.size();
         BatchLookup batch = new BatchLookup(query, lane.cache.streams.getCaches(), keyCount, this);
-        for (int key = 0; key < keyCount; key++) {
-            batch.addKey(indexes == null ? key : indexes.getInt(key));
+        lane.sections.beginSection();
+        try {
+            for (int key = 0; key < keyCount; key++) {
+                batch.addKey(indexes == null ? key : indexes.getInt(key));
+            }
+            return batch.finishKeys();
+        } finally {
+            lane.sections.endSection();
         }
-        return batch.finishKeys();
     }
 
     private void deferKey(int index, PartitionCache partition) {

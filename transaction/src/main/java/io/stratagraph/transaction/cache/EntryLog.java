@@ -3,13 +3,14 @@ package io.stratagraph.transaction.cache;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The memory of packed entries: a queue of <b>segments</b>, to whose newest one a single thread appends. A segment is never reused,
- * but left to the garbage collector, so a reader on any thread needs neither a lock nor a copy. The collector sees a few large arrays
- * without references, whatever the number of entries.
+ * The memory of packed entries: a queue of <b>segments</b>, to whose newest one a single thread appends. A removed segment is reused only
+ * after the {@link ReadSections} that could see it, so a reader needs neither a lock nor a copy. Without that reuse, each young collection
+ * would copy all that was appended since the last.
  *
  * <p>A <b>location</b> is a positive int: the low 16 bits of the segment's number, above the offset in units of {@link #ALIGNMENT}.
  */
@@ -27,10 +28,17 @@ final class EntryLog {
     private static final int MIN_SEGMENT_BYTES = 4 << 10;
     private static final int MAX_SEGMENT_BYTES = ALIGNMENT << OFFSET_BITS;
 
-    /** A new segment has this fraction of the log's size. */
+    /** A new segment has a power of two up to this fraction of the log's size. */
     private static final int GROWTH_DIVISOR = 32;
 
     private static final VarHandle SEGMENT = MethodHandles.arrayElementVarHandle(byte[][].class);
+
+    private static final int MAX_RETIRED_COUNT = 4;
+
+    private record RetiredSegment(byte[] segment, long[] openSections) {}
+
+    private final ReadSections sections;
+    private final Queue<RetiredSegment> retiredSegments = new ArrayDeque<>();
 
     /** Indexed by the low bits of the number. */
     private volatile byte[] @Nullable [] segments = new byte[4][];
@@ -40,6 +48,10 @@ final class EntryLog {
     private int newestOffset;
     private int nextNumber;
     private long byteCount;
+
+    EntryLog(ReadSections sections) {
+        this.sections = sections;
+    }
 
     static int getOffset(int location) {
         return (location & ((1 << OFFSET_BITS) - 1)) * ALIGNMENT;
@@ -63,7 +75,8 @@ final class EntryLog {
     int allocate(int size) {
         if (newestOffset + size > newestSegment.length) {
             int preferredSize = Math.clamp(byteCount / GROWTH_DIVISOR, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
-            addSegment(Math.max(preferredSize, FIRST_OFFSET + size));
+            addSegment(
+                    Math.max(Integer.highestOneBit(preferredSize), 2 * Integer.highestOneBit(FIRST_OFFSET + size - 1)));
         }
         int location = getLocation(newestSegment, newestOffset);
         newestOffset += size;
@@ -82,6 +95,15 @@ final class EntryLog {
         byte[] segment = queue.remove();
         byteCount -= segment.length;
         SEGMENT.setRelease(segments, getNumber(segment) & (segments.length - 1), null);
+        if (retiredSegments.size() == MAX_RETIRED_COUNT) {
+            retiredSegments.remove();
+        }
+        retiredSegments.add(new RetiredSegment(segment, sections.captureOpenSections()));
+    }
+
+    /** Leaves the removed segments to the collector, with the erased values in them. */
+    void discardRetiredSegments() {
+        retiredSegments.clear();
     }
 
     int getSegmentCount() {
@@ -98,13 +120,25 @@ final class EntryLog {
             queue.forEach(segment -> grown[getNumber(segment) & (grown.length - 1)] = segment);
             segments = grown;
         }
-        newestSegment = new byte[size];
+        newestSegment = takeSegment(size);
         newestOffset = FIRST_OFFSET;
         Fields.setShort(newestSegment, 0, nextNumber);
         SEGMENT.setRelease(segments, nextNumber & (segments.length - 1), newestSegment);
         nextNumber = (nextNumber + 1) & NUMBER_MASK;
         queue.add(newestSegment);
-        byteCount += size;
+        byteCount += newestSegment.length;
+    }
+
+    /** Returns an array of at least {@code size} bytes that are 0. */
+    private byte[] takeSegment(int size) {
+        while (!retiredSegments.isEmpty() && sections.haveEnded(retiredSegments.element().openSections)) {
+            byte[] segment = retiredSegments.remove().segment;
+            if (segment.length >= size) {
+                Arrays.fill(segment, (byte) 0);
+                return segment;
+            }
+        }
+        return new byte[size];
     }
 
     private static int getNumber(byte[] segment) {

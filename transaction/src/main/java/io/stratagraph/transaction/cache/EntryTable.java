@@ -43,14 +43,15 @@ final class EntryTable {
 
     private final long capacityBytes;
     private final EntryIndex index = new EntryIndex();
-    private final EntryLog log = new EntryLog();
+    private final EntryLog log;
     private final IntArrayList freeIndexes = new IntArrayList();
     private volatile @Nullable OpenEntry[] openEntries = new OpenEntry[0];
     private long packedBytes;
     private long openBytes;
     private long reservedBytes;
 
-    EntryTable(long capacityBytes) {
+    EntryTable(long capacityBytes, ReadSections sections) {
+        this.log = new EntryLog(sections);
         this.capacityBytes = Math.min(capacityBytes, EntryLog.MAX_CAPACITY_BYTES);
     }
 
@@ -148,6 +149,7 @@ final class EntryTable {
         if (log.getSegmentCount() > 0) {
             cleanOldestSegment(0);
         }
+        log.discardRetiredSegments();
     }
 
     long getCapacityBytes() {

@@ -34,6 +34,7 @@ final class LaneReader implements CachedReads {
 
     final FrontCache cache;
     final MissQueue missQueue;
+    final ReadSections.Reader sections;
     private final EventLoop loop;
     private final ClusterView view;
     private final ByteWriter resultBuffer = new ByteWriter();
@@ -55,6 +56,7 @@ final class LaneReader implements CachedReads {
         this.cache = cache;
         this.loop = loop;
         this.view = view;
+        this.sections = cache.streams.sections.addReader();
         this.missQueue = new MissQueue(cache.options, loop.getNanos());
     }
 

@@ -27,10 +27,10 @@ final class PartitionCache {
 
     private volatile MatchSet[] matchSets = new MatchSet[0];
 
-    PartitionCache(long epoch, NameTable names, long capacityBytes) {
+    PartitionCache(long epoch, NameTable names, long capacityBytes, ReadSections sections) {
         this.epoch = epoch;
         this.names = names;
-        this.table = new EntryTable(capacityBytes);
+        this.table = new EntryTable(capacityBytes, sections);
     }
 
     long getClosedTimestamp() {

@@ -37,6 +37,7 @@ final class StreamClient {
 
     private static final int MAX_OPEN_CALL_COUNT = 8;
 
+    final ReadSections sections = new ReadSections();
     private final NodeRuntime runtime;
     private final EventLoop loop;
     private final ClusterView view;
@@ -137,7 +138,7 @@ final class StreamClient {
                     partition,
                     slots,
                     layout -> new CacheUpdater(
-                            new PartitionCache(epoch, names, capacityBytes), layout, options, eventBatch));
+                            new PartitionCache(epoch, names, capacityBytes, sections), layout, options, eventBatch));
             subscription.lastSuccessNanos = loop.getNanos();
             subscriptions.put(partition, subscription);
             enqueueSync(subscription);

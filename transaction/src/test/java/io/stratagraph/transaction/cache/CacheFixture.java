@@ -18,7 +18,7 @@ import io.stratagraph.transaction.read.ResultColumns;
 import io.stratagraph.transaction.read.VertexRecords;
 import java.util.List;
 
-/** The cache of a single partition, without a cluster. One thread may write to it, and any thread may look up keys. */
+/** The cache of a single partition, without a cluster. One thread may write to it, and others may look up keys within sections. */
 final class CacheFixture {
     /** Sorted by {@link #KEY}. */
     static final String LABEL = "paid";
@@ -33,6 +33,7 @@ final class CacheFixture {
     record Result<T>(Outcome outcome, T value) {}
 
     final NameTable names = new NameTable();
+    final ReadSections sections = new ReadSections();
     final PartitionCache cache;
     final CacheUpdater updater;
     final FilterSelector filters;
@@ -42,7 +43,7 @@ final class CacheFixture {
     CacheFixture(CacheOptions options) {
         this.options = options;
         this.filters = new FilterSelector(options);
-        this.cache = new PartitionCache(0, names, options.capacityBytes());
+        this.cache = new PartitionCache(0, names, options.capacityBytes(), sections);
         StreamMethods.ListLayout layout = new StreamMethods.ListLayout(List.of(new EdgeOrder(LABEL, KEY)), List.of());
         this.updater = new CacheUpdater(cache, layout, options, new EventBatch());
         updater.setNames(PARTITION_NAMES);

@@ -100,10 +100,13 @@ class ConcurrentLookupTest {
 
     /** Its last pass follows the writes, so it has hits however the threads are scheduled. */
     private int readUntilWritesEnd(Random random) {
+        ReadSections.Reader sections = fixture.sections.addReader();
         while (isWriting) {
+            sections.beginSection();
             long closedTimestamp = fixture.cache.getClosedTimestamp();
             long number = random.nextBoolean() ? closedTimestamp + random.nextInt(3) : random.nextInt(VERTEX_COUNT);
             checkVertex(number % VERTEX_COUNT, closedTimestamp + random.nextInt(-2, 3));
+            sections.endSection();
         }
         return IntStream.range(0, VERTEX_COUNT)
                 .map(number -> checkVertex(number, WRITE_COUNT))
