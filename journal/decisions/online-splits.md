@@ -57,12 +57,14 @@ at the copy and the switch, and no violation. It did not run a lost majority, a 
 
 ## Measurements
 
-All ran on one shared host at a load of 35 to 150, on 1,000,000 edges, without the warm-up of the nodes. They are single runs, and no evidence of capacity.
+All ran on one shared host at a load of 35 to 150, on 1,000,000 edges unless stated, without the warm-up of the nodes. They are single runs, and no evidence of capacity.
 
 | Run | Result |
 | --- | --- |
 | 3 nodes and 3 partitions to 12 nodes by `cluster add`, at 1,500 operations/s | 24 partitions, 2 leaderships per node, after 39 s of splits. Frozen for 45, 66 and 107 ms. No request failed after retries, the slowest write took 885 ms, and both verifications were clean. The client resent 10,644 of 315,000 requests; their cause was not recorded |
 | 3 nodes and 6 partitions to 9 nodes, at 3,000 operations/s, on 8 cores at a high priority, without retries | 18 partitions. Frozen for 23 to 40 ms. No request failed, and the slowest write took 155 ms |
+| CPU at a fixed 5,000 operations/s, on 9 nodes that share 8 cores | Grown from 3 nodes: 3,153 ms/s in all, and 388 on the busiest node, with the retired sources still present. Created with 9 nodes and 18 partitions: 3,108 and 365 |
+| Backup, export and restore after a split, on 100,000 edges | Equal counts, and a clean `graph verify`. No backup that was taken across a split has been restored on real processes |
 | Copy rate | 141,000 to 190,000 keys/s in the second run, and 63,000 to 97,000 in the first. At the second run's median and worst rate, 125 million edges with their vertices and claims are 284 million keys and 27 to 34 minutes |
 
 A write that meets no split pays one comparison of the split's phase when it is applied.
@@ -75,7 +77,7 @@ A write that meets no split pays one comparison of the split's phase when it is 
 - A new leader of the source starts the copy again, so a rolling restart cancels it.
 - A retired source keeps its graph until its feed has expired, although only the feed log is needed.
 - A node keeps the loops that it had at its first map until it restarts. One that joined a small cluster uses few.
-- If the metadata partition loses a split and no node has stored that map, ids are used again.
+- If the metadata partition loses a split and no node has stored that map, ids are used again. A surviving target should then refuse the new copy, which cancels that split. No test covers it.
 - `cluster status --json` has no slot ranges, and its leader and replica counts include retired partitions. A new target reports for a second that it is adding label keys.
 - Nodes that join during a round of splits can leave uneven widths, which the placement balances by count and load only.
 - The fault runner has no scenario with splits, and its `PartialFailures` assumes an even table.
