@@ -9,7 +9,7 @@ import java.time.Duration;
  * @param shortListLength how many edges of a list are cached at first
  * @param longListLength how many are cached at most; see {@link ListLength}
  * @param maxChangeCount an entry with more changes that it cannot merge is removed
- * @param retention how long an entry still serves the snapshots from before a change
+ * @param retention how long, at most, an entry still serves the snapshots from before a change
  * @param testsPerSample how many tested vertices a lane counts before it reports their filters; also the page size of a filter's scan
  */
 public record CacheOptions(

@@ -30,6 +30,7 @@ final class CacheUpdater {
     private static final int MAX_RETAINED_BYTES = 64 << 10;
 
     private static final int SHORT_RETENTION_DIVISOR = 8;
+    private static final int RETAINED_LAG_COUNT = 2;
 
     /** An entry with an exclusion is removed after this time, since the scope may have become quiet or been erased. */
     private static final long EXCLUSION_LENGTH = Timestamps.fromMillis(10_000);
@@ -164,7 +165,7 @@ final class CacheUpdater {
     }
 
     void mergeOldChanges() {
-        long horizon = getEarlyMergeTimestamp() - retention;
+        long horizon = getEarlyMergeTimestamp() - computeRetention();
         while (!changedEntries.isEmpty() && changedEntries.element().timestamp <= horizon) {
             OpenEntry entry = changedEntries.remove().entry;
             if (entry.isOpen()) {
@@ -221,6 +222,17 @@ final class CacheUpdater {
     /** A base above the stable timestamp would make new reads miss. */
     private long getEarlyMergeTimestamp() {
         return Math.min(cache.getClosedTimestamp(), stableTimestamp);
+    }
+
+    /**
+     * The lag of the stable timestamp is about the latency of a commit, and so of the requests that still need old values. Each young
+     * collection copies the retained values.
+     */
+    private long computeRetention() {
+        long lag = cache.getClosedTimestamp() - getEarlyMergeTimestamp();
+        return Math.min(
+                retention,
+                Math.max(retention / SHORT_RETENTION_DIVISOR, Math.min(lag, retention) * RETAINED_LAG_COUNT));
     }
 
     private void recordChange(OpenEntry entry, Change change) {
