@@ -28,7 +28,7 @@ Two guesses were wrong. The warm-up did run the cache. With one lane, the monito
 
 | Question | Chosen | Rejected, and why |
 | --- | --- | --- |
-| Memory | Immutable records in append-only arrays of up to 256 KiB, and an index of longs. The garbage collector reclaims an array, so a reader needs no lock, copy or validation | An array per entry: 450,000 replacements a second would dirty as many cards of a large array of references. A sequence lock on the bucket table: a reader must copy first. Neither was built |
+| Memory | Immutable records in append-only arrays of up to 256 KiB, and an index of longs. An array is reused only after the reads that could see it, so a reader needs no lock, copy or validation | An array per entry: 450,000 replacements a second would dirty as many cards of a large array of references. A sequence lock on the bucket table: a reader must copy first. Neither was built |
 | Key | Vertex and direction, with a list per label that was read | The label set of a query, which is unbounded and repeats edges |
 | Names | Two-byte tokens of one table for the process, which is replaced with all entries when it is full | Strings, which are half of a row |
 | Pending changes | The entry becomes an object until its merge, and keeps its value after each commit | Only the base and the newest value. That was built: reads at the stable timestamp precede the newest commit of a hot key, and applied up to 32 changes to a 10 KB list each |
@@ -51,6 +51,34 @@ One run each, on the small cluster at 12,000/s. Other changes landed between the
 
 On the quiet host, the third version ran once at 90,000/s with three lanes, and still lost on the front server: 132 us against 95 without the cache, while storage took 90 against 107.
 It had neither the filter nor the sync at the fresh timestamp. Its capacity was 68,103/s against 68,906, at a traversal p50 of 6.2 ms against 7.8.
+
+A later version with the filter and the fresh sync, but without the changes to long lists and to collections below, ran there once per rate:
+
+| Offered per second | Without the cache: front + storage, us; traversal p50, p99 in ms | With it |
+| --- | --- | --- |
+| 1,000 | 884 + 1,218; 1.8, 5 | 815 + 1,200; 1.1, 4 |
+| 45,000 | 157 + 187; 5.7, 15 | 193 + 163; 2.4, 10 |
+| 60,000 | 115 + 141; 7.1, 16 | 150 + 117; 4.0, 12 |
+| 95,000 and 100,000 | 94 + 105; 13, 38 | 114 + 69; 5.8, 20 |
+| 135,000 | Not run | 90 + 58; 13, 39, without a failure |
+
+So the cache halves the median and raises the ceiling, but saves little CPU: a lane spends what it saves on smaller batches, and each front server applies every write.
+In the search for capacity, it still lost to the tail: 57,238/s against 73,826, in one run each.
+
+With uniform keys and about a fifth of the entries cached, the small cluster at 16,000/s took 229 us per operation against 221, at a p50 of 8.3 ms in both, and read 5.1 keys instead of 23.5. That is one run each.
+
+## Young collections
+
+I first left removed segments to the collector, and expected a few large arrays to cost it nothing. But every appended byte is in a new array, which survives and is copied three times. On the quiet host,
+collections took 4 to 14 ms of each second with the cache, and at most 2 without. On the small cluster at 20,000/s with 55% writes, one run each:
+
+| | Survivors of a first collection, MB | Median pause, ms |
+| --- | --- | --- |
+| New segments | 9.8 | 7.1 |
+| Reused segments | 7.2 | 5.5 |
+| Old values also retained for twice the lag, instead of 100 ms | 4.3 | 8.3 |
+
+The survivors include the requests in progress. The pauses follow the load of the shared host more than the change, so the gain in latency is not measured.
 
 ## Against the roofline
 
@@ -91,6 +119,6 @@ So the counterexample is real, and stable timestamps are the sound way to save t
 
 ## Checks
 
-All 24 deliberate bugs of the cache were seen to fail: 13 within 10 seeds that all had the cache, and 11 in scripted tests. Both epoch checks now have one. The harm of a sync from an ended epoch is not
+All 25 deliberate bugs of the cache were seen to fail: 13 within 10 seeds that all had the cache, and 12 in scripted tests. Both epoch checks now have one. The harm of a sync from an ended epoch is not
 a stale entry, as I had assumed: it raises the leader's commits above the timestamps of the restored cluster, which hides acknowledged writes from every reader.
 `DifferentialTest`, `GherkinTest` and four tests of semantics passed once with the cache on and a filter for every test.
