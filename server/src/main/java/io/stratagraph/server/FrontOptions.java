@@ -50,9 +50,9 @@ final class FrontOptions {
     private ReadPolicy readPolicy = ReadPolicy.LEADER;
 
     /**
-     * A traversal whose rows and lists are cached takes two round trips at any depth, and storage reads none of its keys. Off until
-     * timed runs show that it wins overall, also at a low hit ratio. Turn it on if the vertices that are read often fit. See
-     * journal/decisions/front-cache.md.
+     * A traversal whose rows and lists are cached takes one round trip at any depth, which halved its median latency, and raised the
+     * highest completed rate from 95,000 to 135,000/s. Off because its p99 has not yet won a search for capacity, and it is not measured
+     * at 200 million edges. Turn it on if the vertices that are read often fit. See journal/decisions/front-cache-table.md.
      */
     @Option(
             names = "--front-cache-percent",
