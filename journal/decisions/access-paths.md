@@ -22,7 +22,7 @@ Each row is the gain of one rule by itself. The host was overloaded, so no time 
 | `inE('paid').values('created_at').max()` | Whole list | 1 | 1 | Ends of a list |
 | A loop with `loops().is(gte(4))` or `emit().times(4)` | One end | 5 | 5 | Loop exit |
 
-`AccessPathCostTest` keeps these and about 80 other spellings within three times their reference form.
+With 20 million edges, the first six rows and the bounded loop read the same numbers of keys. `AccessPathCostTest` keeps these and about 80 other spellings within three times their reference form.
 
 ## One analysis instead of patterns
 
@@ -64,10 +64,23 @@ batch, and seeks only where a list continues. A filter on a non-unique index doe
 `has()` on a vertex whose record is in memory no longer reads it again. The first version asked every batch for its vertices as objects to find out, which added 12% to the allocation of `two_hop_count`;
 `RecordedCostsTest` showed it.
 
+## Shortest paths
+
+A loop that became a search first ran one row at a time, which would have made a filter over thousands of rows slower than the loop. Up to 64 rows now search together, and a search with over 512 visits waits for
+the earlier ones, so memory holds one large search. For a filter with a bound of two hops over 3,000 accounts of the larger graph, one pass each on an overloaded host:
+
+| Target | Loop | Search |
+| --- | --- | --- |
+| One id | 36,925 keys, 778 ms | 8,181 keys, 147 ms |
+| A frequent value without an index | 372,431 keys, 903 ms | 396,760 keys, 635 ms |
+| An indexed value that nothing has | 19,225 keys, 48 ms | 4,267 keys, 62 ms |
+
+`emit(hasId(v)).times(4)` also passes every other vertex at depth 4, and `path().by(key)` can drop a shortest path. Such a plan tries the search, and runs the loop as written if that has no result.
+
 ## Counting edges
 
 The stored counts per label are written back with the rows, so they belong to no snapshot and are never exact. `E().count()` counts at each vertex instead, like `V().outE().count()`: 0.7 s for 2 million edges, where
-the fallback timed out after 100 s. `E().groupCount().by(label)` still moves every edge, in 5.8 s.
+the fallback timed out after 100 s. It stays linear: 20 million edges took 41 s on one storage node of an overloaded host, which is past the default timeout. `E().groupCount().by(label)` still moves every edge, in 5.8 s.
 
 ## Batch upserts
 

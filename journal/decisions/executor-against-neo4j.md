@@ -84,6 +84,22 @@ Both rows include the cheaper commits of the same period, and the earlier figure
 
 The wide goal is far away. Its complex reads cost about what Neo4j's do, and twice its operations per core would need half of that.
 
+## Profile of the wide cases before release 0.4.0
+
+One front server and one storage node without replication, three clients, one pass on an overloaded host. Neo4j was not run again, and nothing was changed for these queries.
+
+| Query | CR8 | CR5 | CR1 | CR2 | CR3 |
+| --- | --- | --- | --- | --- | --- |
+| CPU ms of all tiers | 25 | 14 | 6.4 | 4.6 | 3.6 |
+
+| Samples of | Front server | Storage |
+| --- | --- | --- |
+| CR8 | 73%. Of those: the values of its groups 22%, encoding 9%, garbage collection 7%, measuring values 6%, `ExpandDistinct` 6%, sorting 6%. No method has over 4% by itself | 27%. Of those, RocksDB iterators over lists beyond the cached 256 edges take 28% |
+| CR1, CR2, CR3 and CR5 | 52%. Of those: operators 49%, Netty's loops and socket writes 21% | 48%. Of those: RocksDB iterators 25%, Netty's loops and socket writes 16% |
+
+The goal needs 2.7 times the operations per core. Both profiles are flat, so no single fix comes near it. The largest parts are the evaluation of a plan on rows of objects, which
+columns of edge properties would replace, and long lists, which storage could cache by time range.
+
 ## Against release 0.1.0
 
 No entry of `bench shapes` or `bench features` was to become slower. **Most did, and that is not fixed.** The runs alternated on a virtual machine with 8 cores: three

@@ -151,7 +151,7 @@ final class CorrelatedSearchStep implements WindowOperator.Step {
     }
 
     /** Returns one filter, or none if none stands for {@code values}. Only equality has several values. */
-    private static List<PropertyFilter> createFilters(Correlation correlation, @Nullable Collection<?> values) {
+    static List<PropertyFilter> createFilters(Correlation correlation, @Nullable Collection<?> values) {
         if (correlation.key() == null
                 || values == null
                 || !values.stream().allMatch(CorrelatedSearchStep::isComparable)) {

@@ -26,6 +26,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,13 +55,16 @@ final class OrderedReadStep implements WindowOperator.Step {
 
     /** Names what supplies the order, for {@code explain()}. */
     String describeAccessPath() {
-        if (node.source() instanceof Search search && node.order().key() != null) {
-            VertexSearch ordered = planSearch(createSearchStep(search), search);
-            return ordered == null ? "unordered" : ordered.getDescription();
+        if (openSources(ElementId.of(0), List.of()).isEmpty()) {
+            return "unordered";
         }
-        return openSources(ElementId.of(0)).isEmpty()
-                ? "unordered"
-                : node.source() instanceof Search ? "consecutive ids" : "edge order";
+        if (!(node.source() instanceof Search search) || node.order().key() == null) {
+            return node.source() instanceof Search ? "consecutive ids" : "edge order";
+        }
+        return splitByLabel(search)
+                .map(part -> Objects.requireNonNull(planSearch(createSearchStep(part), part))
+                        .getDescription())
+                .collect(Collectors.joining(" and "));
     }
 
     @Override
@@ -69,10 +74,28 @@ final class OrderedReadStep implements WindowOperator.Step {
 
     @Override
     public Operator openWindow(TraverserBatch window) {
+        if (!(node.source() instanceof Search search) || search.correlations().isEmpty()) {
+            return startSorts(window, List.of());
+        }
+        LookupOperands operands = new LookupOperands(scope, search.children(), window);
+        return Operator.defer(_ -> !operands.poll()
+                ? null
+                : startSorts(
+                        window,
+                        IntStream.range(0, search.correlations().size())
+                                .boxed()
+                                .flatMap(index -> CorrelatedSearchStep.createFilters(
+                                        search.correlations().get(index), operands.findValues(index, 0))
+                                        .stream())
+                                .toList()));
+    }
+
+    /** {@code rowFilters} stand for the correlations of a search, whose window has one row. */
+    private Operator startSorts(TraverserBatch window, List<PropertyFilter> rowFilters) {
         TraverserBatch inputs = window.splitIntoInvocations();
         List<Operator> sorts = new ArrayList<>();
         for (int row = 0; row < window.size() && window.size() <= MAX_EDGE_LIST_COUNT; row++) {
-            for (OrderedSource source : openSources(window.findVertexId(row))) {
+            for (OrderedSource source : openSources(window.findVertexId(row), rowFilters)) {
                 sorts.add(new IncrementalSort(scope, node, source, inputs.getRow(row)));
             }
         }
@@ -86,9 +109,16 @@ final class OrderedReadStep implements WindowOperator.Step {
     }
 
     /** Returns none if nothing supplies the order, or another access path is likely to cost less. It reads nothing yet. */
-    private List<OrderedSource> openSources(@Nullable ElementId input) {
+    private List<OrderedSource> openSources(@Nullable ElementId input, List<PropertyFilter> rowFilters) {
         if (node.source() instanceof Search search) {
-            return Stream.ofNullable(openSearch(search)).toList();
+            List<Search> parts = splitByLabel(search.withFilter(
+                            search.filter().intersect(ElementFilter.ofPushdown(List.of(), rowFilters))))
+                    .toList();
+            List<OrderedSource> sources = parts.stream()
+                    .map(this::openSearch)
+                    .filter(Objects::nonNull)
+                    .toList();
+            return sources.size() == parts.size() ? sources : List.of();
         }
         Expand expand = (Expand) node.source();
         boolean isOrdered = reader.hasEdgeOrder(
@@ -101,6 +131,16 @@ final class OrderedReadStep implements WindowOperator.Step {
                 : expand.queries().stream()
                         .map(query -> openEdges(query, input))
                         .toList();
+    }
+
+    /** Each label has an index of its own. */
+    private Stream<Search> splitByLabel(Search search) {
+        List<String> labels = search.filter().labels();
+        return labels.size() <= 1 || node.order().key() == null
+                ? Stream.of(search)
+                : labels.stream()
+                        .map(label -> search.withFilter(
+                                search.filter().intersect(ElementFilter.ofPushdown(List.of(label), List.of()))));
     }
 
     private @Nullable OrderedSource openSearch(Search search) {

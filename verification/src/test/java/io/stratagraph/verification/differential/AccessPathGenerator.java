@@ -84,7 +84,9 @@ final class AccessPathGenerator {
         GraphTraversal start = data.nextChance(10)
                 ? g.V(data.nextVertexId(), data.nextVertexId()).V()
                 : g.V();
-        return start.hasLabel(data.nextChance(85) ? "account" : "guest");
+        return data.nextChance(10)
+                ? start.hasLabel("account", "guest")
+                : start.hasLabel(data.nextChance(85) ? "account" : "guest");
     }
 
     private Object[] nextIds() {
@@ -205,7 +207,14 @@ final class AccessPathGenerator {
         P after = (order == Order.asc) == data.nextChance(90) ? P.gt(value) : P.lt(value);
         P notBefore = order == Order.asc ? P.gte(value) : P.lte(value);
         GraphTraversal traversal = startSearch(g);
-        switch (data.nextInt(5)) {
+        switch (data.nextInt(6)) {
+            case 5 ->
+                traversal = g.V(nextIds())
+                        .as("last")
+                        .V()
+                        .hasLabel("account")
+                        .where(data.pickOne(P.gt("last"), P.lte("last")))
+                        .by(__.values(key));
             case 0 -> traversal.has(key, notBefore).not(__.has(key, value).has(T.id, P.lte(id)));
             case 1 -> traversal.has(key, notBefore).or(__.has(key, after), __.has(T.id, P.gt(id)));
             case 2 -> {

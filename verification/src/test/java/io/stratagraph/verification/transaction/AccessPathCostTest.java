@@ -124,7 +124,9 @@ class AccessPathCostTest {
             A.values('time').max()                                                               | 1
             A.map(values('time')).max() | 1
             A.order().by('time', desc).by(id).limit(10).valueMap().with(WithOptions.tokens).by(unfold()) | 10
-            A.values('risk').min()                                                                | 1
+            V().hasLabel('account', 'device').order().by('risk', desc).by(id).limit(10) | 10
+            V(500).as('last').A.where(gt('last')).by('time').order().by('time').limit(10) | 10
+            A.values('risk').min()                                                                 | 1
             A.has('time', lt(5000000)).values('time').max()                                      | 1
             A.values('time').is(lt(5000000)).max()                                               | 1
             V(1, 2, 3).project('latest').by(A.values('time').max())                              | 3

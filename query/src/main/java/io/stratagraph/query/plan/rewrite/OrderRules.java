@@ -1,6 +1,7 @@
 package io.stratagraph.query.plan.rewrite;
 
 import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.query.language.TieBreaker;
@@ -24,6 +25,7 @@ import io.stratagraph.query.plan.ReadOrder;
 import io.stratagraph.query.plan.value.Reduction;
 import io.stratagraph.transaction.search.SearchOrder;
 import java.util.List;
+import java.util.Objects;
 import org.apache.tinkerpop.gremlin.process.traversal.Order;
 import org.jspecify.annotations.Nullable;
 
@@ -116,8 +118,7 @@ final class OrderRules {
     /** A write registers and keeps a list without a limit as a whole, in any order. */
     private boolean mayHaveOrder(PlanNode source) {
         return switch (source) {
-            case Search search ->
-                search.limit() == PlanNode.UNBOUNDED && search.correlations().isEmpty();
+            case Search search -> search.limit() == PlanNode.UNBOUNDED;
             case Expand expand ->
                 !query.isMutating()
                         && LookupRules.readsWholeLists(expand)
@@ -130,7 +131,8 @@ final class OrderRules {
     private void planOrderedRead(int start, boolean hasSingleInput) {
         PlanNode source = plan.get(start);
         boolean readsOnce = hasSingleInput
-                && !(source instanceof Expand expand && expand.queries().size() > 1);
+                && (source instanceof Search search ? search.filter().labels() : ((Expand) source).queries()).size()
+                        <= 1;
         List<PropertyFilter> filters = source instanceof Search search
                 ? search.filter().filters()
                 : ((Expand) source).getQuery().filters();
@@ -146,10 +148,10 @@ final class OrderRules {
         Sort sort =
                 consumer instanceof Sort found ? found : source instanceof Search ? findExtremumSort(consumer) : null;
         ReadOrder order = sort == null || Plans.isRandom(sort) ? null : findOrder(source, sort, tracker);
-        if (sort == null || order == null) {
+        if (sort == null || order == null || hasOtherCorrelation(source, order)) {
             return;
         }
-        // The sort is also a barrier, which a write must not overtake, and it spans all inputs and both directions.
+        // The sort is also a barrier, which a write must not overtake, and it spans all inputs, labels and directions.
         boolean isSortRepeated = consumer instanceof Reduce || query.isMutating() || !readsOnce;
         long limit = consumer instanceof Reduce ? 1 : sort.limit();
         if (limit == PlanNode.UNBOUNDED && (isSortRepeated || !precedesLimit(end + 1))) {
@@ -163,6 +165,15 @@ final class OrderRules {
                 new OrderedRead(source, List.copyOf(plan.subList(start + 1, end)), sort, order, limit, isSortRepeated);
         plan.subList(start, isSortRepeated ? end : end + 1).clear();
         plan.add(start, read);
+    }
+
+    /** Only a bound of the order, as that of a page after a vertex, is no better served by a look-up for many rows at once. */
+    private static boolean hasOtherCorrelation(PlanNode source, ReadOrder order) {
+        return source instanceof Search search
+                && !search.correlations().stream()
+                        .allMatch(correlation -> correlation.operator() != Operator.EQ
+                                && !correlation.isAlternative()
+                                && Objects.equals(correlation.key(), order.key()));
     }
 
     /** The results of one read are distinct. Outside a loop, a {@code dedup} of them has no other rows to compare with. */
