@@ -454,7 +454,8 @@ final class AccessPathGenerator {
         }
         boolean hasSeveralStarts = data.nextChance(30);
         GraphTraversal traversal = hasSeveralStarts ? __.start() : g.V(data.nextVertexId());
-        GraphTraversal walks = switch (data.nextInt(7)) {
+        int loopKind = data.nextInt(7);
+        GraphTraversal walks = switch (loopKind) {
             case 0 ->
                 target.apply(traversal
                         .repeat(hop)
@@ -474,7 +475,12 @@ final class AccessPathGenerator {
         if (data.nextChance(25)) {
             walks.filter(__.path().by(data.pickOne("name", "age")));
         }
-        GraphTraversal length = (data.nextChance(30) || data.isForOracle() ? walks : walks.limit(1))
+        // With emit() before repeat(), TinkerPop's RepeatStep, which the fallback runs, can emit a longer walk first.
+        boolean isOrderedByLength =
+                loopKind != 3 || g.getBytecode().getSourceInstructions().isEmpty();
+        GraphTraversal length = (data.nextChance(30) || data.isForOracle() || !isOrderedByLength
+                        ? walks
+                        : walks.limit(1))
                 .path()
                 .count(Scope.local)
                 .min();

@@ -2,6 +2,7 @@ package io.stratagraph.verification.differential;
 
 import io.stratagraph.model.value.CanonicalValues;
 import io.stratagraph.model.value.GremlinValues;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,10 @@ public record CanonicalForm(boolean distinguishesIntegerTypes, boolean distingui
 
     private String formatMap(Map<?, ?> map) {
         Map<Object, Object> entries = new LinkedHashMap<>(map);
+        // GraphBinary serializes an entry as a map of size 1.
+        entries.replaceAll((_, value) -> value instanceof Map.Entry<?, ?> entry
+                ? Collections.singletonMap(entry.getKey(), entry.getValue())
+                : value);
         if (entries.containsKey(Direction.OUT)) {
             entries.put(T.id, formatEdgeId(entries.get(T.id)));
         }
