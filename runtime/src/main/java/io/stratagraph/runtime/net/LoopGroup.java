@@ -18,11 +18,6 @@ public final class LoopGroup implements AutoCloseable {
 
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
-    /** Ticks begin at this send interval. A commit passes stateful nodes several times, so for them it is longer. */
-    private static final long MIN_STATELESS_TICK_INTERVAL_NANOS = TickSchedule.PERIOD_NANOS;
-
-    private static final long MIN_STATEFUL_TICK_INTERVAL_NANOS = 4 * TickSchedule.PERIOD_NANOS;
-
     final TickSchedule ticks = new TickSchedule();
 
     private final Executor backgroundExecutor;
@@ -82,11 +77,6 @@ public final class LoopGroup implements AutoCloseable {
         cpuNanosPerThread += (cpuNanos - lastCpuNanos) / threadCount;
         lastCpuNanos = cpuNanos;
         return cpuNanosPerThread;
-    }
-
-    void followSendInterval(long intervalNanos) {
-        ticks.setActive(
-                intervalNanos >= (isStateful ? MIN_STATEFUL_TICK_INTERVAL_NANOS : MIN_STATELESS_TICK_INTERVAL_NANOS));
     }
 
     /** Deals the loops to the threads of the first {@code count} of them. */

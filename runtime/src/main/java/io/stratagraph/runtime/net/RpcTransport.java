@@ -202,7 +202,7 @@ public final class RpcTransport implements AutoCloseable {
         } else if (client.getKind() == ConnectionKind.CONSENSUS) {
             pacer.recordRequestFrame(System.nanoTime());
         }
-        loops.followSendInterval(pacer.getIntervalNanos());
+        loops.ticks.followSendInterval(pacer.getIntervalNanos());
     }
 
     void reportRejectedConnection(Channel channel, Throwable cause) {

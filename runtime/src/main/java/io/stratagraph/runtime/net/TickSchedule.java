@@ -10,6 +10,9 @@ import java.util.concurrent.TimeUnit;
 final class TickSchedule {
     static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    /** Ticks add one or two periods to a round trip. At shorter send intervals, that costs more capacity than their CPU time gains. */
+    static final long MIN_SEND_INTERVAL_NANOS = 4 * PERIOD_NANOS;
+
     /** Nodes on one host share a clock, and would otherwise all compete for its cores at the same times. */
     private final long phaseNanos = ThreadLocalRandom.current().nextLong(PERIOD_NANOS);
 
@@ -19,7 +22,8 @@ final class TickSchedule {
         return isActive;
     }
 
-    void setActive(boolean newIsActive) {
+    void followSendInterval(long intervalNanos) {
+        boolean newIsActive = intervalNanos >= MIN_SEND_INTERVAL_NANOS;
         if (isActive != newIsActive) {
             isActive = newIsActive;
         }

@@ -140,7 +140,7 @@ class LoopGroupTest {
         while (!all.isDone() && failures.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
             for (Node node : nodes) {
                 node.group.setThreadCount(1 + random.nextInt(LOOP_COUNT));
-                node.group.ticks.setActive(random.nextInt(4) == 0);
+                node.group.ticks.followSendInterval(random.nextInt(4) == 0 ? TickSchedule.MIN_SEND_INTERVAL_NANOS : 0);
             }
             LockSupport.parkNanos(200_000);
         }
