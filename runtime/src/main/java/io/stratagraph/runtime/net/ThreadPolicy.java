@@ -17,8 +17,17 @@ final class ThreadPolicy {
 
     private static final int LASTING_WINDOW_COUNT = 20;
 
-    /** A thread is removed if the two busiest together average less. One thread makes larger batches, and needs about a fifth less time. */
-    private static final double SHRINK_UTILIZATION = 0.88;
+    /**
+     * A thread is removed if the two busiest together average less than a limit in this range. Threads with time make small batches,
+     * so one often does the work of two that are each half busy. Only trying tells, so a removal that fails lowers the limit.
+     */
+    private static final double MIN_SHRINK_LIMIT = 0.6;
+
+    private static final double MAX_SHRINK_LIMIT = 1.1;
+    private static final double FAILED_SHRINK_FACTOR = 0.85;
+
+    /** Added after each period without a change, so that a failed removal is tried again after about 10 minutes. */
+    private static final double SHRINK_LIMIT_STEP = 0.0025;
 
     /** A burst that finds too few threads causes a backlog, so they are removed slowly. */
     static final int SHRINK_WINDOW_COUNT = 400;
@@ -28,6 +37,10 @@ final class ThreadPolicy {
     private int threadCount;
     private double burstUtilization;
     private double lastingUtilization;
+    private double shrinkLimit = MAX_SHRINK_LIMIT;
+
+    /** The utilization of the two busiest threads before the last decision, if that removed a thread, and otherwise 0. */
+    private double utilizationBeforeShrink;
 
     /** The windows since the last decision, and the sum of their two highest utilizations. */
     private int windowCount;
@@ -57,13 +70,23 @@ final class ThreadPolicy {
         pairUtilizationSum += sorted[sorted.length - 1] + sorted[sorted.length - 2];
         windowCount++;
         if (burstUtilization > MAX_BURST_UTILIZATION || lastingUtilization > MAX_LASTING_UTILIZATION) {
-            setThreadCount(2 * threadCount);
+            if (utilizationBeforeShrink > MIN_SHRINK_LIMIT) {
+                shrinkLimit = Math.max(MIN_SHRINK_LIMIT, FAILED_SHRINK_FACTOR * utilizationBeforeShrink);
+            }
+            startPeriod(2 * threadCount, 0);
         } else if (windowCount == SHRINK_WINDOW_COUNT) {
-            setThreadCount(pairUtilizationSum / windowCount < SHRINK_UTILIZATION ? threadCount - 1 : threadCount);
+            double pairUtilization = pairUtilizationSum / windowCount;
+            if (pairUtilization < shrinkLimit && threadCount > minThreadCount) {
+                startPeriod(threadCount - 1, pairUtilization);
+            } else {
+                shrinkLimit = Math.min(MAX_SHRINK_LIMIT, shrinkLimit + SHRINK_LIMIT_STEP);
+                startPeriod(threadCount, 0);
+            }
         }
     }
 
-    private void setThreadCount(int count) {
+    private void startPeriod(int count, double newUtilizationBeforeShrink) {
+        utilizationBeforeShrink = newUtilizationBeforeShrink;
         threadCount = Math.clamp(count, minThreadCount, maxThreadCount);
         windowCount = 0;
         pairUtilizationSum = 0;

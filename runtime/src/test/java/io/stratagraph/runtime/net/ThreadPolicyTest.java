@@ -50,9 +50,26 @@ class ThreadPolicyTest {
     void keepsThreadsThatWouldOverloadOneTogether() {
         recordWindows(5, 1, 1, 0, 0);
 
-        recordWindows(3 * ThreadPolicy.SHRINK_WINDOW_COUNT, 0.5, 0.5, 0, 0.45);
+        recordWindows(3 * ThreadPolicy.SHRINK_WINDOW_COUNT, 0.65, 0.65, 0, 0.5);
 
         assertThat(policy.getThreadCount()).isEqualTo(3);
+    }
+
+    @Test
+    void seldomRepeatsARemovalThatOverloadedTheRemainingThread() {
+        ThreadPolicy twoThreads = new ThreadPolicy(1, 2);
+        int removalCount = 0;
+
+        for (int window = 0; window < 100 * ThreadPolicy.SHRINK_WINDOW_COUNT; window++) {
+            if (twoThreads.getThreadCount() == 1) {
+                twoThreads.recordWindow(0.88, 0.88, 0);
+            } else {
+                twoThreads.recordWindow(0.55, 0.55, 0.45);
+                removalCount += twoThreads.getThreadCount() == 1 ? 1 : 0;
+            }
+        }
+
+        assertThat(removalCount).isEqualTo(2);
     }
 
     private void recordWindows(int count, double foregroundUtilization, double... utilizations) {
