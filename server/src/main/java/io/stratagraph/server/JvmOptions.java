@@ -33,6 +33,13 @@ public final class JvmOptions {
             "-XX:-UseLoopPredicate",
             "-XX:-UseProfiledLoopPredicate");
 
+    /**
+     * Unloading classes and code pauses a node for 10 to 50 ms per marking cycle. Queries generate no classes, so both stop growing far
+     * below these sizes. Reaching the metaspace's would start a full collection. See journal/decisions/threads-and-ticks.md.
+     */
+    private static final List<String> NO_UNLOADING_OPTIONS = List.of(
+            "-XX:-ClassUnloadingWithConcurrentMark", "-XX:MetaspaceSize=512m", "-XX:ReservedCodeCacheSize=512m");
+
     private JvmOptions() {}
 
     /** Prints the options for the arguments of {@code node run}, one per line, for {@code bin/stratagraph}. */
@@ -102,6 +109,7 @@ public final class JvmOptions {
             // Short pauses, and no page faults from a heap that keeps changing its size.
             options.add("-Xmn" + Math.clamp((estimateHeapBytes(overrides) >> 20) / 4, 1, MAX_YOUNG_MEBIBYTES) + "m");
             options.addAll(List.of("-XX:MaxTenuringThreshold=2", "-XX:MaxHeapFreeRatio=100"));
+            options.addAll(NO_UNLOADING_OPTIONS);
             if (role == NodeRole.STORAGE) {
                 // The JVM lowers this to the maximum heap size.
                 options.add("-XX:InitialRAMPercentage=100");

@@ -22,6 +22,15 @@ class JvmOptionsTest {
     }
 
     @Test
+    void unloadsNoClassesInMarkingCyclesAndLeavesRoomForThem() throws Exception {
+        assertThat(readEffectiveFlags(NodeRole.FRONT, "-XX:ActiveProcessorCount=2"))
+                .contains(
+                        "-XX:-ClassUnloadingWithConcurrentMark",
+                        "-XX:MetaspaceSize=536870912",
+                        "-XX:ReservedCodeCacheSize=536870912");
+    }
+
+    @Test
     void keepsTheCollectorThatTheOperatorSelects() throws Exception {
         assertThat(readEffectiveFlags(NodeRole.STORAGE, "-Xmx128m", "-XX:+UseParallelGC"))
                 .contains("-XX:+UseParallelGC")
