@@ -105,10 +105,11 @@ final class Handshake extends ByteToMessageDecoder {
     }
 
     private void verifyClusterId(ClusterId peerClusterId) throws IOException {
+        // Read first, since a refusal can make this node join the peer's cluster.
+        ClusterId clusterId = membership.getClusterId();
         if (membership.admitPeer(server, peerClusterId)) {
             return;
         }
-        ClusterId clusterId = membership.getClusterId();
         String message =
                 "The peer has clusterId=%s, but this node has clusterId=%s".formatted(peerClusterId, clusterId);
         // Only a ProtocolException is logged. A node without an id learns it from this routine refusal.
