@@ -28,7 +28,9 @@ I take the rest to be cold caches and branch predictors; the machine has no coun
 | The loop that ends a frame writes it (`DirectWriter`) | The hand-over to the socket's thread cost more than the write. It uses a duplicate of the descriptor, because Netty closes its own without a lock. TLS connections still hand over |
 | A due frame waits only for the lanes that had joined it by then | Busy lanes took turns in joining, so frames waited for the limit of 2 ms |
 | A busy lane passes requests on (`LaneSelector`) | Eight connections on three lanes are uneven, and one connection used one lane |
-| Ticks of 1 ms from a send interval of 1 ms, or 4 ms on stateful nodes (`TickSchedule`) | They bound the wake-ups of a thread, and cost latency only where frames already wait |
+| Ticks of 1 ms from a send interval of 4 ms (`TickSchedule`) | They bound the wake-ups of a thread, and cost latency only where frames already wait |
+| Three lanes on four cores, and two storage loops in a local cluster of 14 nodes | With the cache, two lanes cost 12% less at 100,000/s, but had a p99 of 26 ms against 20, and failed at 135,000/s |
+| No class unloading in marking cycles (`JvmOptions`) | See [the collector](#the-collector) |
 
 ## Each change by itself
 
@@ -57,6 +59,25 @@ On a shared host, one front server with three lanes and the cache, at 14,000/s, 
 With 16 storage nodes and a send interval of 4 ms, as a stand-in for a large cluster, a storage node's loops woke 1,540 times a second on two threads, and 1,000 on a shared one.
 Ticks changed nothing there, because the eight cores of that run were overloaded and the threads already woke only about once per millisecond. Their gain with many peers is therefore an estimate.
 
+### With the front cache
+
+The same method on the quiet host, with the cache, its filters and stable timestamps, and three lanes. A cell has the front's and storage's us per operation, then the traversals' p50 and p99 in ms.
+
+| Variant | 45,000/s | 100,000/s | 135,000/s |
+| --- | --- | --- | --- |
+| No ticks, two storage threads | 193, 163; 2.4, 10 | 114, 69; 5.8, 20 | 90, 58; 13, 39 |
+| Ticks on front servers from a send interval of 1 ms | 186, 162; 2.6, 11 | 105, 77; 6.8, 22 | 89, 60; 13, 46 |
+| And no longer interval for a slow connection | | 108, 80; 6.9, 25 | 92, 56; 13, 47 |
+| And no passing of requests between lanes | | 106, 78; 7.0, 23 | 89, 60; 14, 48 |
+| Ticks always on front servers | 152, 166; 4.4, 13 | | |
+| Ticks on storage too | 131, 133; 6.1, 14 | 102, 59; 10, 41 | 87, 50; 16, 50 |
+| One storage thread, with front ticks; at 45,000/s with all ticks | 125, 86; 6.0, 15 | 105, 60; 6.4, 33 | |
+| Two lanes, no ticks | 161, 150; 2.9, 11 | 93, 70; 8.4, 26 | Overloaded |
+| Two lanes, front ticks and one storage thread | | 85, 50; 8.5, 23 | |
+
+The two rows that begin with "And" each add one change to the second row. At 1,000/s, the p50 was 1.1 ms with the cache and 1.8 ms without; release 0.3.0 had 1.58 ms on another day.
+No request failed at 135,000/s with three lanes. Ticks at a short send interval only move CPU time to storage, so they now begin at 4 ms. Passing requests on gains nothing with this generator, which balances its eight connections itself.
+
 ## Capacity
 
 One search on the quiet host, at `d9440949`, which has three lanes, two storage loops and no ticks:
@@ -67,6 +88,8 @@ One search on the quiet host, at `d9440949`, which has three lanes, two storage 
 | The new defaults | 68,906 | 3,939 | 114; 130; 10 | 7.8; 18.0 |
 | The same at 45,000/s | | 2,918 | 151; 179; 13 | 5.0; 12.2 |
 | The same at 90,000/s, outside the limits | | 4,695 | 95; 107; 11 | 8.8; 28.9 |
+
+At `d16e0ba0`, with later changes to reads and writes and with ticks from 1 ms, one search found 73,826/s at 4,243 per core. With the cache it found only 57,238/s, at a p50 of 3.7 ms, which points to pauses.
 
 **The capacity rose by 38%, and the operations per core fell by 30%.** The p99 limit ends the search before the threads are saturated, and a thread with time makes small batches.
 Beyond about 24 busy cores, threads also waited 200 to 600 us for a core per wake-up, so this host cannot use all 32.
@@ -90,22 +113,28 @@ a saturated one uses. Below saturation the fixed costs are four times that, and 
 | Ticks of 0.5 ms | No gain: 163 us on front servers with and without, since the timer costs what it saves |
 | Ticks that other threads can interrupt | 133 us against 119 with three lanes, and 111 against 104 with two |
 | Holding a tick's output until its tasks are done | Part of the first experiment, and dropped without a figure of its own |
-| A first rule for threads: add one at 70%, remove it below 55% of two together | It failed like the prototype's. At 45,000/s two storage threads were each about half busy, and stayed apart. The present rule kept one thread at 50% in a local run, and has no figure from a quiet host |
+| A first rule for threads: add one at 70%, remove it below 55% of two together | It failed like the prototype's. At 45,000/s two storage threads were each about half busy, and stayed apart. A limit of 88% was probably still too low. The present rule tries a removal at 110% and learns from a failure; it has no figure from a quiet host |
 | A scheduler slice of 0.1 ms for the loops (`sched_setattr`) | No gain in CPU or latency in three comparisons |
 | Moving lanes with their channels | Not built. Netty queues reads, closes and timers on a channel's old thread, and each is a race after a move |
 | Running all requests on one lane under light load | Not built. It trades one hand-over per round trip for two per request |
 | One timestamp round for all lanes | Not built. The client of those rounds is 2 to 5% of a lane |
 | Pinning each loop's thread to a core | No gain in CPU; see above |
-| `-XX:-ClassUnloadingWithConcurrentMark` | Remark pauses fell from 10 to 47 ms to under 2 ms. Not kept: growth of the metaspace then causes full collections, and the code cache is never swept. Young pauses are 3 to 7 ms, and about 1% of a front server's time with a young generation of 120 MB |
+| Ticks of the other lanes 0.25 ms after those of the first | No gain: a p50 of 7.7 ms against 7.6 on a shared host |
 | Choosing on a shared host | Loops waited 15 to 60% of their time for a core, and the median was three times that of a quiet host. Only counts were usable there |
 
 The stress test found one race in the first moves: a loop that moved twice in quick succession stayed in the list of the thread in between, and ran on two threads.
+
+## The collector
+
+Young pauses took 3 to 7 ms on a shared host. The longest pauses were remarks, 10 to 54 ms, of which class and code unloading was 77 to 96% where I logged the phases. Every node had one of the longest soon after its warm-up, when its
+code cache passed 15% of its size, and a front server with the cache has one per marking cycle. Without unloading they took under 2 ms. My first try also turned the metaspace's growth into full collections,
+which `MetaspaceSize` prevents. The price is that the code cache is swept only by a full collection; a node used about 40 of its 512 MB after three minutes. No run lasted longer, and the effect on the capacity is not measured.
 
 ## The load generator
 
 It took 50 to 64 us per operation: 38% for checks, 12% for decoding and 13% for flushes. It now keeps the bytes of up to a million answers and checks them after the run, and
 writes a burst's frames into one buffer. On the quiet host, it then took 14 to 18 us at 120,000/s while it deferred checks, and 41 to 52 us after that. Reusing the confirmed four-hop results of
-frequent accounts came later, and has no figure of its own. It has not offered more than 120,000/s.
+frequent accounts came later, and has no figure of its own. With it, the generator offered 135,000/s at 16 to 21 us per operation. No run offered more.
 
 ## The index tier on 120 machines
 
