@@ -1,17 +1,14 @@
 package io.stratagraph.cli;
 
 import io.stratagraph.cli.options.EndpointOptions;
+import io.stratagraph.cli.options.FeedConnection;
 import io.stratagraph.cli.options.OutputOptions;
-import io.stratagraph.client.FrontServers;
-import io.stratagraph.client.Retries;
 import io.stratagraph.protocol.feed.ChangesResponse;
 import io.stratagraph.protocol.feed.FeedCursor;
 import java.io.PrintWriter;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.concurrent.Callable;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,11 +27,6 @@ final class ChangesCommand {
     static final class Tail implements Callable<Integer> {
         private static final int PAGE_LIMIT = 20_000;
         private static final int WAIT_SECONDS = 1;
-
-        /** How long {@code --until-current} retries during an outage. Without it, the command outlasts any. */
-        private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(2);
-
-        private static final Duration NO_TIMEOUT = Duration.ofNanos(Long.MAX_VALUE);
 
         @Option(
                 names = "--from",
@@ -71,9 +63,7 @@ final class ChangesCommand {
             if (cursor != null && since != null) {
                 throw new ParameterException(command.commandLine(), "--from and --since exclude each other");
             }
-            // Fails at once, without retries, if the endpoint is wrong.
-            endpoint.createClient().bindToCluster();
-            FrontServers servers = callWithRetries(() -> endpoint.discoverServers(output));
+            FeedConnection servers = new FeedConnection(endpoint, output, stopsAtCurrent);
             PrintWriter out = command.commandLine().getOut();
             boolean startsAtPresent = cursor == null && since == null;
             ChangesResponse page = fetchPage(servers, 0);
@@ -96,19 +86,10 @@ final class ChangesCommand {
             }
         }
 
-        private ChangesResponse fetchPage(FrontServers servers, int waitSeconds) {
-            byte[] query = ("limit=" + PAGE_LIMIT + "&wait=" + waitSeconds + formatParameter("cursor", cursor)
-                            + formatParameter("since", since) + formatParameter("labels", labels))
-                    .getBytes(StandardCharsets.UTF_8);
-            return ChangesResponse.BODY_CODEC.fromBytes(callWithRetries(
-                    () -> servers.callServer(0, server -> server.call(ChangesResponse.OPERATION, query))));
-        }
-
-        private <R> R callWithRetries(Supplier<R> attempt) {
-            return Retries.callWithRetries(
-                    stopsAtCurrent ? OUTAGE_TIMEOUT : NO_TIMEOUT,
-                    failure -> output.printProgress("Retrying after " + failure.getMessage()),
-                    attempt);
+        private ChangesResponse fetchPage(FeedConnection servers, int waitSeconds) {
+            String query = "limit=" + PAGE_LIMIT + "&wait=" + waitSeconds + formatParameter("cursor", cursor)
+                    + formatParameter("since", since) + formatParameter("labels", labels);
+            return ChangesResponse.BODY_CODEC.fromBytes(servers.callServer(ChangesResponse.OPERATION, query));
         }
 
         private static String formatParameter(String name, @Nullable String value) {

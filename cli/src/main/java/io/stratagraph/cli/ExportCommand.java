@@ -3,9 +3,9 @@ package io.stratagraph.cli;
 import io.stratagraph.cli.options.JobOptions;
 import io.stratagraph.cli.options.OutputOptions;
 import io.stratagraph.client.export.GraphExporter;
+import io.stratagraph.client.files.Location;
 import io.stratagraph.client.snapshot.ResumableOutput;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -20,8 +20,8 @@ import picocli.CommandLine.Parameters;
 @Command(name = "export", description = "Write one snapshot as gzipped CSV files that `load` reads back.")
 @SuppressWarnings("NullAway.Init")
 final class ExportCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "DIRECTORY", description = "A new or empty directory on this machine.")
-    private Path directory;
+    @Parameters(paramLabel = "URL", description = "A new or empty directory on this machine, or s3://BUCKET/PATH.")
+    private Location directory;
 
     @Option(
             names = "--vertex-labels",
@@ -37,7 +37,7 @@ final class ExportCommand implements Callable<Integer> {
             description = "Write only these edges (default: all).")
     private List<String> edgeLabels = new ArrayList<>();
 
-    @Option(names = "--resume", description = "Continue the interrupted export in DIRECTORY, at its snapshot.")
+    @Option(names = "--resume", description = "Continue the interrupted export in URL, at its snapshot.")
     private boolean resumes;
 
     @Mixin

@@ -3,6 +3,7 @@ package io.stratagraph.cli;
 import io.stratagraph.cli.options.EndpointOptions;
 import io.stratagraph.cli.options.OutputOptions;
 import io.stratagraph.client.TerminalText;
+import io.stratagraph.client.files.Location;
 import io.stratagraph.client.load.BatchSender;
 import io.stratagraph.client.load.BulkLoader;
 import io.stratagraph.client.load.CsvLoader;
@@ -11,7 +12,6 @@ import io.stratagraph.client.load.ProgressBar;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -33,8 +33,9 @@ final class LoadCommand implements Callable<Integer> {
     @Parameters(
             arity = "1",
             paramLabel = "FILE",
-            description = "Vertex files, edge files or directories of them, in any order; plain, gzip or bzip2.")
-    private List<Path> paths;
+            description =
+                    "Vertex files, edge files or directories of them, local or as s3://BUCKET/PATH, in any order; plain, gzip or bzip2.")
+    private List<Location> paths;
 
     @Option(
             names = "--update-single",

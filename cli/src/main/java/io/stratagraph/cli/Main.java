@@ -4,8 +4,10 @@ import io.stratagraph.cli.backup.BackupCommand;
 import io.stratagraph.cli.cluster.ClusterCommand;
 import io.stratagraph.cli.index.IndexCommand;
 import io.stratagraph.cli.node.NodeCommand;
+import io.stratagraph.cli.options.LocationConverter;
 import io.stratagraph.cli.schema.SchemaCommand;
 import io.stratagraph.client.TerminalText;
+import io.stratagraph.client.files.Location;
 import io.stratagraph.model.CommandException;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.server.CommandSyntax;
@@ -66,6 +68,7 @@ public final class Main {
             provider.createCommands().forEach(commandLine::addSubcommand);
         }
         return CommandSyntax.configureParser(commandLine)
+                .registerConverter(Location.class, new LocationConverter())
                 .setExecutionExceptionHandler((error, command, parseResult) -> reportFailure(error, command));
     }
 

@@ -3,6 +3,8 @@ package io.stratagraph.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stratagraph.client.files.LocalLocation;
+import io.stratagraph.client.files.Location;
 import java.nio.file.Path;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -12,8 +14,8 @@ class PathArgumentTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "backup create s3://backups/hour1",
-                "backup verify S3://backups/hour1",
+                "backup create s3://user:password@backups/hour1",
+                "backup verify S3:///hour1",
                 "backup restore gs://backups/hour1",
                 "export s3a://lake/graph",
                 "export s3:/lake/graph",
@@ -37,7 +39,7 @@ class PathArgumentTest {
                         .parseArgs("export", path)
                         .subcommand()
                         .matchedPositional(0)
-                        .<Path>getValue())
-                .isEqualTo(Path.of(path));
+                        .<Location>getValue())
+                .isEqualTo(new LocalLocation(Path.of(path)));
     }
 }

@@ -70,7 +70,7 @@ public final class VerificationCheckpoint {
         String message = "checkpoint=%s is not a checkpoint of formatVersion=%d; name a new file"
                 .formatted(file, FORMAT_VERSION);
         try {
-            if (Json.readFormatVersion(file) != FORMAT_VERSION) {
+            if (Json.readFormatVersion(Files.readAllBytes(file)) != FORMAT_VERSION) {
                 throw new CommandException(message);
             }
             return Json.MAPPER.readValue(file.toFile(), Content.class);

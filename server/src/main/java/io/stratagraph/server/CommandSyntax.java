@@ -31,7 +31,7 @@ public final class CommandSyntax {
     }
 
     /** {@link Path#of} would take {@code s3://bucket/key} for a relative path. The error omits the rest of the URL, which may hold a password. */
-    private static Path parseLocalPath(String argument) {
+    public static Path parseLocalPath(String argument) {
         Matcher url = URL_PREFIX.matcher(argument);
         if (url.lookingAt()) {
             throw new CommandLine.TypeConversionException(

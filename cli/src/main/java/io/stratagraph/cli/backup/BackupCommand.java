@@ -5,6 +5,12 @@ import picocli.CommandLine.Command;
 /** Groups the backup commands. */
 @Command(
         name = "backup",
-        description = "Save, check and restore a consistent snapshot.",
-        subcommands = {BackupCreateCommand.class, BackupVerifyCommand.class, BackupRestoreCommand.class})
+        description = "Save a consistent snapshot and the changes after it, and restore any time among them.",
+        subcommands = {
+            BackupCreateCommand.class,
+            BackupFollowCommand.class,
+            BackupListCommand.class,
+            BackupVerifyCommand.class,
+            BackupRestoreCommand.class
+        })
 public final class BackupCommand {}

@@ -2,12 +2,11 @@ package io.stratagraph.cli.backup;
 
 import io.stratagraph.cli.options.JobOptions;
 import io.stratagraph.cli.options.OutputOptions;
-import io.stratagraph.client.backup.BackupDirectory;
 import io.stratagraph.client.backup.BackupManifest;
 import io.stratagraph.client.backup.BackupWriter;
+import io.stratagraph.client.files.Location;
 import io.stratagraph.client.snapshot.ResumableOutput;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -20,10 +19,10 @@ import picocli.CommandLine.Parameters;
         description = "Save one snapshot, with every write acknowledged so far, while the cluster serves.")
 @SuppressWarnings("NullAway.Init")
 final class BackupCreateCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "DIRECTORY", description = "A new or empty directory on this machine.")
-    private Path path;
+    @Parameters(paramLabel = "URL", description = "A new or empty directory on this machine, or s3://BUCKET/PATH.")
+    private Location path;
 
-    @Option(names = "--resume", description = "Continue the interrupted backup in DIRECTORY, at its snapshot.")
+    @Option(names = "--resume", description = "Continue the interrupted backup in URL, at its snapshot.")
     private boolean resumes;
 
     @Mixin
@@ -42,7 +41,7 @@ final class BackupCreateCommand implements Callable<Integer> {
                     cursor = snapshot.findFeedCursor();
                     return BackupWriter.writeBackup(snapshot, files);
                 });
-        BackupSummary.print(output, "Saved", new BackupDirectory(path), manifest, cursor, startNanos);
+        BackupSummary.print(output, "Saved", path, manifest, cursor, startNanos);
         return 0;
     }
 }

@@ -4,11 +4,14 @@ import io.stratagraph.cli.options.EndpointOptions;
 import io.stratagraph.cli.options.OutputOptions;
 import io.stratagraph.client.AdminClient;
 import io.stratagraph.client.FrontServers;
+import io.stratagraph.client.archive.ArchivedState;
+import io.stratagraph.client.archive.RestorePoint;
 import io.stratagraph.client.backup.BackupDirectory;
 import io.stratagraph.client.backup.BackupManifest;
 import io.stratagraph.client.backup.ElementDigest;
 import io.stratagraph.client.backup.RestoreRequests;
 import io.stratagraph.client.backup.SnapshotImporter;
+import io.stratagraph.client.files.Location;
 import io.stratagraph.client.load.BulkLoader;
 import io.stratagraph.client.load.ProgressBar;
 import io.stratagraph.client.load.ServerDiscovery;
@@ -21,13 +24,18 @@ import io.stratagraph.protocol.backup.BackupMethods.ElementKind;
 import io.stratagraph.protocol.backup.RestoreBatch;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -36,8 +44,16 @@ import picocli.CommandLine.Spec;
         description = "Load a backup and its schema into an empty cluster of any size. Checks all files first.")
 @SuppressWarnings("NullAway.Init")
 final class BackupRestoreCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "DIRECTORY", description = "A backup on this machine.")
-    private Path path;
+    @Parameters(paramLabel = "URL", description = "A backup on this machine, or s3://BUCKET/PATH.")
+    private Location path;
+
+    @Option(
+            names = "--work-directory",
+            paramLabel = "DIRECTORY",
+            description = "Where a backup with changes is merged first (default: ${DEFAULT-VALUE}).")
+    private Path workParent = Path.of(System.getProperty("java.io.tmpdir"));
+
+    private @Nullable RestorePoint point;
 
     @Option(names = "--resume", description = "Continue an unfinished restore of this backup.")
     private boolean resumes;
@@ -56,15 +72,57 @@ final class BackupRestoreCommand implements Callable<Integer> {
     @Spec
     private CommandSpec command;
 
+    @Option(
+            names = "--until",
+            paramLabel = "TIME",
+            description =
+                    "Restore the state at this time, in ISO 8601 with an offset, or at this cursor (default: the latest).")
+    void setPoint(String text) {
+        try {
+            point = RestorePoint.parse(text);
+        } catch (IllegalArgumentException e) {
+            throw new ParameterException(command.commandLine(), "--until: " + e.getMessage());
+        }
+    }
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
-        BackupDirectory directory = new BackupDirectory(path);
-        BackupManifest manifest = directory.verify();
-        String digest = directory.computeDigest();
+        BackupDirectory backup = new BackupDirectory(path);
+        backup.readManifest();
         List<AdminClient> servers = ServerDiscovery.discoverServers(endpoint.createClient(), output::printProgress);
+        if (hasVertex(servers.getFirst())) {
+            // Fails before the long merge, if it fails for every state.
+            fetchUnfinishedDigest(servers.getFirst());
+        }
+        Path workDirectory = Files.createTempDirectory(workParent, "stratagraph-restore-");
+        Thread cleanup = new Thread(() -> FileUtils.deleteQuietly(workDirectory.toFile()));
+        Runtime.getRuntime().addShutdownHook(cleanup);
+        try {
+            ArchivedState state = ArchivedState.buildState(backup, point, workDirectory, output::printProgress);
+            if (state.cursor() != null) {
+                output.printProgress(
+                        "Restoring the state at cursor=%1$s. After an interruption, add --resume --until %1$s"
+                                .formatted(state.cursor()));
+            }
+            restoreState(servers, state.directory(), state.manifest(), state.digest());
+            BackupSummary.print(output, "Restored", path, state.manifest(), null, startNanos);
+        } finally {
+            Runtime.getRuntime().removeShutdownHook(cleanup);
+            PathUtils.deleteDirectory(workDirectory);
+        }
+        return 0;
+    }
+
+    private static boolean hasVertex(AdminClient client) {
+        return !client.runQuery("g.V().limit(1).id()").isEmpty();
+    }
+
+    private void restoreState(
+            List<AdminClient> servers, BackupDirectory directory, BackupManifest manifest, String digest)
+            throws IOException, InterruptedException {
         AdminClient client = servers.getFirst();
-        boolean isResumed = !client.runQuery("g.V().limit(1).id()").isEmpty();
+        boolean isResumed = hasVertex(client);
         SchemaClient schema = new SchemaClient(client);
         SchemaSpec spec = schema.addCurrentFeed(manifest.schema());
         if (isResumed) {
@@ -91,20 +149,26 @@ final class BackupRestoreCommand implements Callable<Integer> {
                                     manifest.edgeCount(),
                                     String.join("; ", requests.describeOmittedEdges())));
         }
-        BackupSummary.print(output, "Restored", directory, manifest, null, startNanos);
-        return 0;
+    }
+
+    /** Throws if the cluster, which has a vertex, has no unfinished restore. */
+    private static String fetchUnfinishedDigest(AdminClient client) {
+        String digest =
+                new String(client.callWithRetries(RestoreBatch.STATUS_OPERATION, new byte[0]), StandardCharsets.UTF_8);
+        if (digest.isEmpty()) {
+            throw new CommandException(
+                    "The cluster at endpoint=%s is not empty and has no unfinished restore; restore into an empty cluster"
+                            .formatted(client.getEndpoint()));
+        }
+        return digest;
     }
 
     private void checkResumable(AdminClient client, String digest) {
-        String unfinishedDigest =
-                new String(client.callWithRetries(RestoreBatch.STATUS_OPERATION, new byte[0]), StandardCharsets.UTF_8);
+        String unfinishedDigest = fetchUnfinishedDigest(client);
         String prefix = "The cluster at endpoint=%s is not empty".formatted(client.getEndpoint());
-        if (unfinishedDigest.isEmpty()) {
-            throw new CommandException(prefix + " and has no unfinished restore; restore into an empty cluster");
-        }
         if (!unfinishedDigest.equals(digest)) {
             throw new CommandException(
-                    "%s: it has an unfinished restore of another backup, whose SHA256SUMS file has digest=%s; that of directory=%s has digest=%s"
+                    "%s: it has an unfinished restore of another backup or time, with digest=%s; this restore of directory=%s has digest=%s"
                             .formatted(prefix, unfinishedDigest, path, digest));
         }
         if (!resumes) {

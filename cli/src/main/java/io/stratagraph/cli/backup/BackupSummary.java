@@ -1,8 +1,8 @@
 package io.stratagraph.cli.backup;
 
 import io.stratagraph.cli.options.OutputOptions;
-import io.stratagraph.client.backup.BackupDirectory;
 import io.stratagraph.client.backup.BackupManifest;
+import io.stratagraph.client.files.Location;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -11,12 +11,12 @@ record BackupSummary(String directory, long vertexCount, long edgeCount, int ind
     static void print(
             OutputOptions output,
             String verb,
-            BackupDirectory directory,
+            Location directory,
             BackupManifest manifest,
             @Nullable String cursor,
             long startNanos) {
         BackupSummary summary = new BackupSummary(
-                directory.path().toString(),
+                directory.toString(),
                 manifest.vertexCount(),
                 manifest.edgeCount(),
                 manifest.schema().indexes().size(),

@@ -1,9 +1,12 @@
 package io.stratagraph.cli.backup;
 
 import io.stratagraph.cli.options.OutputOptions;
+import io.stratagraph.client.archive.ChangeArchive;
 import io.stratagraph.client.backup.BackupDirectory;
+import io.stratagraph.client.backup.BackupManifest;
+import io.stratagraph.client.files.Location;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.time.Instant;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -11,11 +14,11 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "verify",
-        description = "Check that the backup in DIRECTORY is complete and undamaged. Needs no cluster.")
+        description = "Check that the backup in URL and its changes are complete and undamaged. Needs no cluster.")
 @SuppressWarnings("NullAway.Init")
 final class BackupVerifyCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "DIRECTORY", description = "A backup.")
-    private Path path;
+    @Parameters(paramLabel = "URL", description = "A backup.")
+    private Location path;
 
     @Mixin
     private OutputOptions output;
@@ -24,7 +27,13 @@ final class BackupVerifyCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         long startNanos = System.nanoTime();
         BackupDirectory directory = new BackupDirectory(path);
-        BackupSummary.print(output, "Verified", directory, directory.verify(), null, startNanos);
+        BackupManifest manifest = directory.verify();
+        ChangeArchive archive = ChangeArchive.tryOpen(directory);
+        if (archive != null) {
+            output.printProgress("Verified the changes until time="
+                    + Instant.ofEpochMilli(archive.verify().epochMillis()));
+        }
+        BackupSummary.print(output, "Verified", path, manifest, null, startNanos);
         return 0;
     }
 }

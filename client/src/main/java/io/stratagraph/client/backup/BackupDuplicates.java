@@ -41,7 +41,7 @@ final class BackupDuplicates {
             refusedIds.add(violation.row().vertex().id());
             deriveClaimKeys(violation.row().vertex()).forEach(unsharedKeys::add);
         }
-        directory.forEachBlock(
+        directory.forEachBlockOfKind(
                 ElementKind.VERTICES,
                 partitionCount,
                 block -> BackupMethods.VERTICES_CODEC.fromBytes(block).stream()
@@ -60,7 +60,7 @@ final class BackupDuplicates {
         Set<EdgeKey> refusedKeys = conflicts.stream().map(EdgeConflict::key).collect(Collectors.toSet());
         Set<ElementId> unsharedIds =
                 refusedKeys.stream().map(EdgeKey::localId).collect(Collectors.toCollection(HashSet::new));
-        directory.forEachBlock(
+        directory.forEachBlockOfKind(
                 ElementKind.EDGES,
                 partitionCount,
                 block -> BackupMethods.EDGES_CODEC.fromBytes(block).stream()

@@ -16,5 +16,5 @@ public record BackupManifest(
         long vertexCount,
         long edgeCount,
         SchemaSpec schema) {
-    static final int FORMAT_VERSION = 1;
+    public static final int FORMAT_VERSION = 1;
 }

@@ -9,6 +9,7 @@ import io.stratagraph.protocol.backup.BackupMethods.ElementKind;
 import io.stratagraph.protocol.backup.BackupMethods.Page;
 import io.stratagraph.protocol.backup.BackupMethods.Selection;
 import io.stratagraph.protocol.backup.BackupMethods.Session;
+import io.stratagraph.protocol.feed.FeedCursor;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
@@ -30,8 +31,12 @@ public final class BackupWriter {
                 vertices.recordCount(),
                 edges.recordCount(),
                 session.schema().withFeed(null));
+        FeedCursor cursor = session.cursor();
         BackupDirectory.complete(
-                output, manifest, Stream.concat(vertices.checksumLines().stream(), edges.checksumLines().stream()));
+                output,
+                manifest,
+                cursor == null ? null : new FeedStart(cursor.toString(), session.epochMillis()),
+                Stream.concat(vertices.checksumLines().stream(), edges.checksumLines().stream()));
         return manifest;
     }
 

@@ -1,35 +1,34 @@
 package io.stratagraph.client.backup;
 
+import io.stratagraph.client.files.Location;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** A data file of a backup: a gzip stream of blocks, each after its 4-byte length, and then a length of 0. */
-final class BlockFile {
+public final class BlockFile {
     private static final int BUFFER_BYTES = 1 << 16;
 
     private BlockFile() {}
 
     /** Writes a new file, which is complete once it is closed after {@link #finish}. */
-    static final class Writer implements AutoCloseable {
+    public static final class Writer implements AutoCloseable {
         private final DataOutputStream output;
 
-        Writer(OutputStream gzipFile) {
+        public Writer(OutputStream gzipFile) {
             output = new DataOutputStream(gzipFile);
         }
 
-        void writeBlock(byte[] block) throws IOException {
+        public void writeBlock(byte[] block) throws IOException {
             output.writeInt(block.length);
             output.write(block);
         }
 
-        void finish() throws IOException {
+        public void finish() throws IOException {
             output.writeInt(0);
         }
 
@@ -40,16 +39,15 @@ final class BlockFile {
     }
 
     /** Reads the blocks in order. */
-    static final class Reader implements AutoCloseable {
+    public static final class Reader implements AutoCloseable {
         private final DataInputStream input;
 
-        Reader(Path file) throws IOException {
-            input = new DataInputStream(
-                    new BufferedInputStream(new GZIPInputStream(Files.newInputStream(file), BUFFER_BYTES)));
+        public Reader(Location file) throws IOException {
+            input = new DataInputStream(new BufferedInputStream(new GZIPInputStream(file.openInput(), BUFFER_BYTES)));
         }
 
         /** Returns null after the last block. */
-        byte @Nullable [] readBlock() throws IOException {
+        public byte @Nullable [] readBlock() throws IOException {
             int length = input.readInt();
             return length == 0 ? null : input.readNBytes(length);
         }

@@ -40,7 +40,7 @@ public record ElementDigest(long count, long hashSum) {
     public static ElementDigest digestBackup(BackupDirectory directory, BackupManifest manifest, ElementKind kind)
             throws IOException {
         AtomicReference<ElementDigest> digest = new AtomicReference<>(EMPTY);
-        directory.forEachBlock(
+        directory.forEachBlockOfKind(
                 kind,
                 manifest.partitionCount(),
                 block -> digest.accumulateAndGet(digestBlock(kind, block), ElementDigest::addDigest));

@@ -1,5 +1,6 @@
 package io.stratagraph.client.backup;
 
+import io.stratagraph.client.files.Location;
 import io.stratagraph.client.load.BatchSource;
 import io.stratagraph.client.load.BulkLoader;
 import io.stratagraph.model.CommandException;
@@ -7,7 +8,6 @@ import io.stratagraph.protocol.backup.BackupMethods;
 import io.stratagraph.protocol.backup.BackupMethods.ElementKind;
 import io.stratagraph.protocol.load.LoadRow;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -22,7 +22,7 @@ public final class SnapshotImporter {
     /** Files are read in turn, because one file's elements would all go to the same partition of a similar cluster. */
     private static final int MAX_OPEN_FILE_COUNT = 16;
 
-    private record Batch(Path file, List<? extends LoadRow> rows, double progress) implements BatchSource {
+    private record Batch(Location file, List<? extends LoadRow> rows, double progress) implements BatchSource {
         @Override
         public int getRowCount() {
             return rows.size();
@@ -46,12 +46,12 @@ public final class SnapshotImporter {
 
     /** The batches of one file. */
     private static final class BatchReader {
-        final Path file;
+        final Location file;
         final BlockFile.Reader blocks;
         private final ElementKind kind;
         private List<? extends LoadRow> rows = List.of();
 
-        BatchReader(Path file, ElementKind kind) throws IOException {
+        BatchReader(Location file, ElementKind kind) throws IOException {
             this.file = file;
             this.kind = kind;
             this.blocks = new BlockFile.Reader(file);
@@ -131,7 +131,7 @@ public final class SnapshotImporter {
         }
         new BackupDuplicates(directory, manifest).checkViolations(violations);
         for (RestoreRequests.Violation violation : violations) {
-            loader.submit(new Batch(directory.path(), List.of(violation.row()), getProgress()));
+            loader.submit(new Batch(directory.location(), List.of(violation.row()), getProgress()));
         }
         awaitBatches();
     }

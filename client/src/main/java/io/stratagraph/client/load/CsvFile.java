@@ -3,6 +3,7 @@ package io.stratagraph.client.load;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import io.stratagraph.client.files.Location;
 import io.stratagraph.model.CommandException;
 import io.stratagraph.model.StratagraphException;
 import java.io.BufferedReader;
@@ -11,12 +12,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
@@ -24,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.commons.io.input.BoundedInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +38,8 @@ final class CsvFile implements AutoCloseable {
     /** Keeps an unclosed quote from filling the heap. One field of an export can hold a whole vertex. */
     private static final int MAX_FIELD_LENGTH = Math.clamp(Runtime.getRuntime().maxMemory() / 16, 16 << 20, 1 << 30);
 
-    private final Path path;
-    private final FileChannel channel;
+    private final Location path;
+    private final BoundedInputStream input;
     private final CsvRow.Handler handler;
     private final Iterator<CsvRow> rows;
     private final CsvHeader header;
@@ -51,10 +49,11 @@ final class CsvFile implements AutoCloseable {
     private int titleLineCount;
     private long firstAmbiguousLine;
 
-    CsvFile(Path path, CsvOptions options) throws IOException {
+    CsvFile(Location path, CsvOptions options) throws IOException {
         this.path = path;
         this.charset = options.defaultCharset();
-        this.channel = FileChannel.open(path);
+        this.input =
+                BoundedInputStream.builder().setInputStream(path.openInput()).get();
         try {
             BufferedReader reader = openReader();
             char separator = skipToHeader(reader, options.columnNames());
@@ -71,24 +70,24 @@ final class CsvFile implements AutoCloseable {
             this.header = new CsvHeader(rows.next(), options, isExportFile(path));
             this.plainHeaderDetector = header.createPlainHeaderDetector(this::peekRows);
         } catch (IOException | UncheckedIOException | CsvParseException | StratagraphException exception) {
-            channel.close();
+            input.close();
             throw createError(titleLineCount + 1L, exception);
         }
     }
 
-    static boolean isExportFile(Path path) {
-        return EXPORT_FILE_NAME.matcher(path.getFileName().toString()).matches();
+    static boolean isExportFile(Location path) {
+        return EXPORT_FILE_NAME.matcher(path.getName()).matches();
     }
 
     private BufferedReader openReader() throws IOException {
-        CsvText text = CsvText.open(Channels.newInputStream(channel), charset);
+        CsvText text = CsvText.open(input, charset);
         charset = text.charset();
         return new BufferedReader(new InputStreamReader(text.bytes(), charset.newDecoder()));
     }
 
     /** Returns whether the start of the file can be read and has no header line, valid or not, whatever invalid characters it has. */
-    static boolean lacksHeaderLine(Path path, CsvOptions options) {
-        try (InputStream file = Files.newInputStream(path)) {
+    static boolean lacksHeaderLine(Location path, CsvOptions options) {
+        try (InputStream file = path.openInput()) {
             CsvText text = CsvText.open(file, options.defaultCharset());
             return new String(text.bytes().readNBytes(BUFFER_SIZE), text.charset())
                     .lines()
@@ -135,8 +134,8 @@ final class CsvFile implements AutoCloseable {
     }
 
     /** Returns how many bytes of the file have been read. */
-    long getPosition() throws IOException {
-        return channel.position();
+    long getPosition() {
+        return input.getCount();
     }
 
     /** Returns the next row that is neither empty nor a repeated header, or null at the end. */
@@ -194,6 +193,6 @@ final class CsvFile implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        channel.close();
+        input.close();
     }
 }

@@ -1,20 +1,18 @@
 package io.stratagraph.client.load;
 
+import io.stratagraph.client.files.Location;
 import io.stratagraph.client.snapshot.ResumableOutput;
 import io.stratagraph.model.CommandException;
 import io.stratagraph.protocol.load.LoadRow;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Loads a set of CSV files: checks all headers first, then loads the vertex files, then the edge files. */
 public final class CsvLoader {
@@ -29,7 +27,7 @@ public final class CsvLoader {
     private static final Pattern DOCUMENT_FILE_NAME =
             Pattern.compile("(?i)readme.*|.*\\.(md|rst|html?|json|ya?ml|py|sh|sql|log)");
 
-    private record Batch(Path path, CsvHeader header, List<CsvRow> rows, double progress) implements BatchSource {
+    private record Batch(Location path, CsvHeader header, List<CsvRow> rows, double progress) implements BatchSource {
         @Override
         public int getRowCount() {
             return rows.size();
@@ -54,22 +52,22 @@ public final class CsvLoader {
     private final CsvOptions options;
     private final Consumer<String> rowNotices;
     private final int batchRowCount;
-    private final List<Path> vertexFiles = new ArrayList<>();
-    private final List<Path> edgeFiles = new ArrayList<>();
+    private final List<Location> vertexFiles = new ArrayList<>();
+    private final List<Location> edgeFiles = new ArrayList<>();
     private final Set<String> systemColumns = new HashSet<>();
     private long totalBytes;
     private long finishedBytes;
 
     /** Reads the headers of {@code paths}. A directory stands for the files below it that are not hidden. */
-    public CsvLoader(List<Path> paths, CsvOptions options, int batchRowCount, Consumer<String> notices)
+    public CsvLoader(List<Location> paths, CsvOptions options, int batchRowCount, Consumer<String> notices)
             throws IOException {
         this.options = options;
         this.rowNotices = notices;
         this.batchRowCount = batchRowCount;
-        for (Path path : paths) {
-            if (Files.isRegularFile(path)) {
+        for (Location path : paths) {
+            if (path.isFile()) {
                 addFile(path, notices);
-            } else if (Files.isDirectory(path)) {
+            } else if (path.isDirectory()) {
                 if (addDirectory(path, notices) == 0) {
                     throw new CommandException(path + ": the directory has no file with an ~id header");
                 }
@@ -86,65 +84,63 @@ public final class CsvLoader {
     }
 
     /** Returns the number of files added. As in Neptune, a file may have any name. */
-    private int addDirectory(Path directory, Consumer<String> notices) throws IOException {
+    private int addDirectory(Location directory, Consumer<String> notices) throws IOException {
         ResumableOutput export = new ResumableOutput(directory);
         if (export.isUnfinished()) {
             throw new CommandException(export.describeUnfinishedJob());
         }
         int fileCount = 0;
-        List<Path> subdirectories = new ArrayList<>();
+        List<Location> subdirectories = new ArrayList<>();
         Set<String> addedSeries = new HashSet<>();
-        Map<Path, CommandException> failures = new TreeMap<>();
-        try (Stream<Path> entries = Files.list(directory)) {
-            for (Path path : entries.sorted().toList()) {
-                if (Files.isHidden(path)) {
-                    continue;
+        Map<Location, CommandException> failures = new LinkedHashMap<>();
+        for (Location path : directory.listEntries()) {
+            if (path.getName().startsWith(".")) {
+                continue;
+            }
+            if (path.isFile()) {
+                try {
+                    addFile(path, notices);
+                    addedSeries.add(getSeriesName(path));
+                    fileCount++;
+                } catch (CommandException failure) {
+                    failures.put(path, failure);
                 }
-                if (Files.isDirectory(path)) {
-                    subdirectories.add(path);
-                } else if (!Files.exists(path)) {
-                    throw new CommandException(path + ": the target of the link does not exist");
-                } else if (Files.isRegularFile(path)) {
-                    try {
-                        addFile(path, notices);
-                        addedSeries.add(getSeriesName(path));
-                        fileCount++;
-                    } catch (CommandException failure) {
-                        failures.put(path, failure);
-                    }
-                }
+            } else if (path.isDirectory()) {
+                subdirectories.add(path);
+            } else if (!path.exists()) {
+                throw new CommandException(path + ": the target of the link does not exist");
             }
         }
-        for (Map.Entry<Path, CommandException> failure : failures.entrySet()) {
+        for (Map.Entry<Location, CommandException> failure : failures.entrySet()) {
             if (mayHoldRows(failure.getKey(), addedSeries)) {
                 throw failure.getValue();
             }
             notices.accept("Skipping " + failure.getValue().getMessage());
         }
-        for (Path subdirectory : subdirectories) {
+        for (Location subdirectory : subdirectories) {
             fileCount += addDirectory(subdirectory, notices);
         }
         return fileCount;
     }
 
-    private boolean mayHoldRows(Path path, Set<String> addedSeries) throws IOException {
-        String name = path.getFileName().toString();
+    private boolean mayHoldRows(Location path, Set<String> addedSeries) throws IOException {
+        String name = path.getName();
         // An empty text file can be a part without rows, but no compressor and no export writes an empty file.
-        return (Files.size(path) > 0 || COMPRESSED_FILE_NAME.matcher(name).matches() || CsvFile.isExportFile(path))
+        return (path.getSize() > 0 || COMPRESSED_FILE_NAME.matcher(name).matches() || CsvFile.isExportFile(path))
                 && (CSV_FILE_NAME.matcher(name).matches()
                         || addedSeries.contains(getSeriesName(path))
                         || !(DOCUMENT_FILE_NAME.matcher(name).matches() || CsvFile.lacksHeaderLine(path, options)));
     }
 
     /** Returns what the names of numbered files, such as {@code part-00000} and {@code part-00001.gz}, have in common. */
-    private static String getSeriesName(Path path) {
-        return path.getFileName().toString().replaceAll("\\d+|\\.(gz|bz2)$", "");
+    private static String getSeriesName(Location path) {
+        return path.getName().replaceAll("\\d+|\\.(gz|bz2)$", "");
     }
 
-    private void addFile(Path path, Consumer<String> notices) throws IOException {
+    private void addFile(Location path, Consumer<String> notices) throws IOException {
         try (CsvFile file = new CsvFile(path, options)) {
             (file.getHeader().isEdgeFile() ? edgeFiles : vertexFiles).add(path);
-            totalBytes += Files.size(path);
+            totalBytes += path.getSize();
             systemColumns.addAll(file.getHeader().getSystemColumns());
             if (file.getTitleLineCount() > 0) {
                 notices.accept("%s: skipping %d lines above the header".formatted(path, file.getTitleLineCount()));
@@ -155,26 +151,26 @@ public final class CsvLoader {
 
     /** A vertex row without a label waits for all rows with one, since it would create its vertex with the default label. */
     public BulkLoader.Summary loadFiles(BulkLoader loader) throws IOException, InterruptedException {
-        List<Path> unlabeledFiles = new ArrayList<>();
-        for (Path path : vertexFiles) {
+        List<Location> unlabeledFiles = new ArrayList<>();
+        for (Location path : vertexFiles) {
             if (!submitRows(path, true, loader)) {
                 unlabeledFiles.add(path);
-                totalBytes += Files.size(path);
+                totalBytes += path.getSize();
             }
         }
         loader.awaitBatches();
-        for (Path path : unlabeledFiles) {
+        for (Location path : unlabeledFiles) {
             submitRows(path, false, loader);
         }
         loader.awaitBatches();
-        for (Path path : edgeFiles) {
+        for (Location path : edgeFiles) {
             submitRows(path, true, loader);
         }
         return loader.awaitBatches();
     }
 
     /** Submits the rows for which {@link CsvHeader#hasLabel} equals {@code hasLabel}, and returns whether it met no others. */
-    private boolean submitRows(Path path, boolean hasLabel, BulkLoader loader)
+    private boolean submitRows(Location path, boolean hasLabel, BulkLoader loader)
             throws IOException, InterruptedException {
         try (CsvFile file = new CsvFile(path, options)) {
             boolean isComplete = true;
@@ -207,7 +203,7 @@ public final class CsvLoader {
         return rows;
     }
 
-    private double getProgress(CsvFile file) throws IOException {
+    private double getProgress(CsvFile file) {
         return Math.min(1, (double) (finishedBytes + file.getPosition()) / totalBytes);
     }
 }

@@ -1,11 +1,10 @@
 package io.stratagraph.client.snapshot;
 
+import io.stratagraph.client.files.Location;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -15,12 +14,12 @@ import java.util.HexFormat;
 public final class Checksums {
     private Checksums() {}
 
-    public static String computeLine(Path file) {
-        return computeChecksum(file) + "  " + file.getFileName();
+    public static String computeLine(Location file) {
+        return computeChecksum(file) + "  " + file.getName();
     }
 
-    public static String computeChecksum(Path file) {
-        try (InputStream input = Files.newInputStream(file)) {
+    public static String computeChecksum(Location file) {
+        try (InputStream input = file.openInput()) {
             MessageDigest digest = createSha256();
             new DigestInputStream(input, digest).transferTo(OutputStream.nullOutputStream());
             return HexFormat.of().formatHex(digest.digest());

@@ -1,70 +1,70 @@
 package io.stratagraph.client.snapshot;
 
 import com.fasterxml.jackson.core.JacksonException;
+import io.stratagraph.client.files.DirectoryClaim;
+import io.stratagraph.client.files.GzipFileStream;
+import io.stratagraph.client.files.Location;
 import io.stratagraph.protocol.admin.Json;
 import io.stratagraph.protocol.backup.BackupMethods.ElementKind;
-import io.stratagraph.runtime.disk.DurableFiles;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
-import java.util.stream.Stream;
-import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One process's access to the directory of an unfinished job. Every change is a rename into or out of the process's own staging
- * directory. A later process removes that, so a stalled one can change nothing once its job was resumed or deleted.
- */
+/** One process's access to the directory of an unfinished job. A later process revokes it, so a stalled one can change nothing once its job was resumed or deleted. */
 public final class OutputDirectory {
     static final String STATE_DIRECTORY = "UNFINISHED";
-    private static final String STAGING_PREFIX = "staging-";
+    private static final String MARKER_PREFIX = "staging-";
 
     /** The files of one kind of element. {@code checksumLines} are in the format of {@link Checksums}, by partition. */
     public record WrittenFiles(long recordCount, List<String> checksumLines) {}
 
-    private final Path directory;
-    private final Path stateDirectory;
-    private final Path stagingDirectory;
+    private final Location directory;
+    private final Location stateDirectory;
+    private final String markerName = MARKER_PREFIX + UUID.randomUUID();
+    private final DirectoryClaim claim;
 
-    /** Takes over {@code directory}, whose {@value #STATE_DIRECTORY} must exist. */
-    public OutputDirectory(Path directory) throws IOException {
+    private OutputDirectory(Location directory) throws IOException {
         this.directory = directory;
         this.stateDirectory = directory.resolve(STATE_DIRECTORY);
-        this.stagingDirectory = Files.createDirectory(stateDirectory.resolve(STAGING_PREFIX + UUID.randomUUID()));
-        deleteEntries(stateDirectory, STAGING_PREFIX);
+        stateDirectory.createDirectory();
+        this.claim = directory.claimDirectory(STATE_DIRECTORY + "/" + markerName);
     }
 
-    boolean isRevoked() {
-        return !Files.exists(stagingDirectory);
+    /** Returns null if {@code directory} has an entry, such as that of another command which has begun at the same time. */
+    public static @Nullable OutputDirectory tryClaimEmpty(Location directory) throws IOException {
+        OutputDirectory output = new OutputDirectory(directory);
+        if (directory.listEntries().size() > 1
+                || output.stateDirectory.listEntries().size() > 1) {
+            output.claim.release();
+            return null;
+        }
+        return output;
+    }
+
+    /** Revokes the access of every earlier process. */
+    static OutputDirectory takeOver(Location directory) throws IOException {
+        OutputDirectory output = new OutputDirectory(directory);
+        output.deleteStateEntries(MARKER_PREFIX);
+        return output;
+    }
+
+    boolean isRevoked() throws IOException {
+        return claim.isRevoked();
     }
 
     /** Creates the file {@code name} as a gzip stream. The file is durable once the stream is closed. */
     public OutputStream createGzipFile(String name) throws IOException {
-        Path staged = generateStagedPath();
-        FileOutputStream file = new FileOutputStream(staged.toFile());
-        try {
-            Files.move(staged, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
-            return new GzipFileStream(file);
-        } catch (IOException e) {
-            file.close();
-            throw e;
-        }
+        return new GzipFileStream(claim.createFile(name));
     }
 
-    /** Replaces the file {@code name} atomically and durably, and returns its path. */
-    public Path writeFile(String name, byte[] content) throws IOException {
-        Path staged = Files.write(generateStagedPath(), content);
-        DurableFiles.syncPath(staged);
-        Path file = Files.move(staged, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
-        DurableFiles.syncPath(file.resolveSibling("."));
-        return file;
+    /** Replaces the file {@code name} atomically and durably, and returns its location. */
+    public Location writeFile(String name, byte[] content) throws IOException {
+        claim.writeFile(name, content);
+        return directory.resolve(name);
     }
 
     /**
@@ -80,10 +80,12 @@ public final class OutputDirectory {
                     String stem = kind.getFileStem(partition);
                     WrittenFiles files = findIntactFiles(stem);
                     if (files == null) {
-                        deleteEntries(directory, stem);
+                        for (Location file : listEntries(directory, stem)) {
+                            claim.deleteEntry(file.getName());
+                        }
                         long recordCount = writer.processPartition(partition, reader);
                         files = new WrittenFiles(recordCount, computeChecksumLines(stem));
-                        DurableFiles.syncPath(directory);
+                        claim.syncDirectory();
                         writeFile(STATE_DIRECTORY + "/" + stem, Json.toBytes(files));
                     }
                     return files;
@@ -97,18 +99,14 @@ public final class OutputDirectory {
 
     /** Marks the job as finished. */
     public void deleteState() throws IOException {
-        deleteEntries(stateDirectory, "");
-        PathUtils.cleanDirectory(stagingDirectory);
-        Files.delete(stagingDirectory);
-        Files.delete(stateDirectory);
-        DurableFiles.syncPath(directory);
-        DurableFiles.syncPath(directory.resolve(".."));
+        deleteStateEntries("");
+        claim.release();
     }
 
     private @Nullable WrittenFiles findIntactFiles(String stem) throws IOException {
         try {
             WrittenFiles files =
-                    Json.MAPPER.readValue(Files.readAllBytes(stateDirectory.resolve(stem)), WrittenFiles.class);
+                    Json.MAPPER.readValue(stateDirectory.resolve(stem).readBytes(), WrittenFiles.class);
             return computeChecksumLines(stem).equals(files.checksumLines()) ? files : null;
         } catch (NoSuchFileException | JacksonException unfinishedOrDamaged) {
             return null;
@@ -119,23 +117,17 @@ public final class OutputDirectory {
         return listEntries(directory, stem).stream().map(Checksums::computeLine).toList();
     }
 
-    private void deleteEntries(Path parent, String namePrefix) throws IOException {
-        for (Path entry : listEntries(parent, namePrefix)) {
-            if (!entry.equals(stagingDirectory)) {
-                PathUtils.delete(Files.move(entry, generateStagedPath(), StandardCopyOption.ATOMIC_MOVE));
+    private void deleteStateEntries(String namePrefix) throws IOException {
+        for (Location entry : listEntries(stateDirectory, namePrefix)) {
+            if (!entry.getName().equals(markerName)) {
+                claim.deleteEntry(STATE_DIRECTORY + "/" + entry.getName());
             }
         }
     }
 
-    private static List<Path> listEntries(Path parent, String namePrefix) throws IOException {
-        try (Stream<Path> entries = Files.list(parent)) {
-            return entries.filter(entry -> entry.getFileName().toString().startsWith(namePrefix))
-                    .sorted()
-                    .toList();
-        }
-    }
-
-    private Path generateStagedPath() {
-        return stagingDirectory.resolve(UUID.randomUUID().toString());
+    private static List<Location> listEntries(Location parent, String namePrefix) throws IOException {
+        return parent.listEntries().stream()
+                .filter(entry -> entry.getName().startsWith(namePrefix))
+                .toList();
     }
 }

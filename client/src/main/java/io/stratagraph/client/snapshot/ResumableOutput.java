@@ -1,5 +1,6 @@
 package io.stratagraph.client.snapshot;
 
+import io.stratagraph.client.files.Location;
 import io.stratagraph.model.CommandException;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.typed.Codecs;
@@ -7,11 +8,6 @@ import io.stratagraph.protocol.backup.BackupMethods;
 import io.stratagraph.protocol.backup.BackupMethods.Session;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.stream.Stream;
-import org.apache.commons.io.file.PathUtils;
 
 /**
  * A directory into which a job writes files for each partition. Until the job ends, its state directory holds the
@@ -31,16 +27,16 @@ public final class ResumableOutput {
         R writeFiles(ClusterSnapshot snapshot, OutputDirectory output) throws IOException, InterruptedException;
     }
 
-    private final Path directory;
-    private final Path stateDirectory;
+    private final Location directory;
+    private final Location stateDirectory;
 
-    public ResumableOutput(Path directory) {
+    public ResumableOutput(Location directory) {
         this.directory = directory;
         this.stateDirectory = directory.resolve(OutputDirectory.STATE_DIRECTORY);
     }
 
-    public boolean isUnfinished() {
-        return Files.isRegularFile(stateDirectory.resolve(JOB_FILE));
+    public boolean isUnfinished() throws IOException {
+        return stateDirectory.resolve(JOB_FILE).isFile();
     }
 
     /** Runs {@code job} at a new snapshot or, if {@code resumes}, at that of the unfinished job with the same {@code description}. */
@@ -53,7 +49,8 @@ public final class ResumableOutput {
                 ? new ClusterSnapshot(connection, readSession(description))
                 : ClusterSnapshot.pinSnapshot(connection)) {
             snapshot.setRetainsPins(resumes);
-            return writeFiles(resumes ? new OutputDirectory(directory) : createState(), snapshot, description, job);
+            return writeFiles(
+                    resumes ? OutputDirectory.takeOver(directory) : createState(), snapshot, description, job);
         } catch (CommandException e) {
             if (!isUnfinished()) {
                 throw e;
@@ -85,17 +82,14 @@ public final class ResumableOutput {
 
     /** Another command may have used the directory while this one pinned its snapshot. */
     private OutputDirectory createState() throws IOException {
-        Files.createDirectory(stateDirectory);
-        try (Stream<Path> entries = Files.list(directory)) {
-            if (entries.count() > 1) {
-                Files.delete(stateDirectory);
-                throw createNotEmptyError();
-            }
+        OutputDirectory output = OutputDirectory.tryClaimEmpty(directory);
+        if (output == null) {
+            throw createNotEmptyError();
         }
-        return new OutputDirectory(directory);
+        return output;
     }
 
-    private CommandException createNotEmptyError() {
+    private CommandException createNotEmptyError() throws IOException {
         return new CommandException(
                 isUnfinished()
                         ? describeUnfinishedJob()
@@ -104,16 +98,11 @@ public final class ResumableOutput {
 
     /** Creates the directory, readable only by its owner, or accepts an existing empty one. */
     private void createEmptyDirectory() throws IOException {
-        if (!Files.exists(directory)) {
-            Files.createDirectories(directory);
-            if (directory.getFileSystem().supportedFileAttributeViews().contains("posix")) {
-                Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
-            }
-        }
-        if (!Files.isDirectory(directory)) {
+        directory.createDirectory();
+        if (directory.isFile()) {
             throw new CommandException("directory=%s is a file".formatted(directory));
         }
-        if (!PathUtils.isEmptyDirectory(directory)) {
+        if (!directory.listEntries().isEmpty()) {
             throw createNotEmptyError();
         }
     }
@@ -122,7 +111,7 @@ public final class ResumableOutput {
         if (!isUnfinished()) {
             throw new CommandException("directory=%s has no unfinished job to resume".formatted(directory));
         }
-        JobState state = STATE_CODEC.fromBytes(Files.readAllBytes(stateDirectory.resolve(JOB_FILE)));
+        JobState state = STATE_CODEC.fromBytes(stateDirectory.resolve(JOB_FILE).readBytes());
         if (!state.description().equals(description)) {
             throw new CommandException(
                     "The unfinished job is `%s`, not `%s`".formatted(state.description(), description));

@@ -2,6 +2,7 @@ package io.stratagraph.client.export;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stratagraph.client.files.LocalLocation;
 import io.stratagraph.client.load.BatchSender;
 import io.stratagraph.client.load.BulkLoader;
 import io.stratagraph.client.load.CsvLoader;
@@ -106,8 +107,7 @@ class GraphExporterTest {
     }
 
     private static OutputDirectory startOutput(Path directory) throws IOException {
-        Files.createDirectory(directory.resolve("UNFINISHED"));
-        return new OutputDirectory(directory);
+        return OutputDirectory.tryClaimEmpty(new LocalLocation(directory));
     }
 
     private static void assertRoundTrip(GraphExporter exporter, MemorySnapshot graph, MemorySnapshot expected)
@@ -135,7 +135,7 @@ class GraphExporterTest {
         }));
         try (BulkLoader loader =
                 new BulkLoader(sender, new ProgressBar(new PrintWriter(Writer.nullWriter())), 1, 10, false)) {
-            assertThat(new CsvLoader(List.of(directory), CsvOptions.DEFAULT, 64, _ -> {})
+            assertThat(new CsvLoader(List.of(new LocalLocation(directory)), CsvOptions.DEFAULT, 64, _ -> {})
                             .loadFiles(loader)
                             .badRows())
                     .isEmpty();

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stratagraph.client.files.LocalLocation;
 import io.stratagraph.client.load.BulkLoader.BadRow;
 import io.stratagraph.client.load.CsvOptions.Cardinality;
 import io.stratagraph.model.CommandException;
@@ -686,7 +687,7 @@ class CsvLoaderTest {
             return LoadResult.EMPTY;
         }));
         try (BulkLoader loader = new BulkLoader(sender, new ProgressBar(new PrintWriter(errorOutput)), 1, 10, false)) {
-            return new CsvLoader(List.of(directory), options, 64, notices::add).loadFiles(loader);
+            return new CsvLoader(List.of(new LocalLocation(directory)), options, 64, notices::add).loadFiles(loader);
         }
     }
 

@@ -7,6 +7,8 @@ import io.stratagraph.model.Version;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.model.schema.SchemaSpec;
+import io.stratagraph.protocol.admin.Json;
+import io.stratagraph.protocol.backup.ArchivePage;
 import io.stratagraph.protocol.backup.BackupMethods;
 import io.stratagraph.protocol.backup.BackupMethods.PageRequest;
 import io.stratagraph.protocol.backup.BackupMethods.Session;
@@ -15,7 +17,10 @@ import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.feed.FeedCursor;
+import io.stratagraph.protocol.feed.FeedMerger;
 import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.work.RequestContext;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +32,7 @@ public final class BackupOperations {
     private static final long PAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int MAX_ATTEMPT_COUNT = 20;
+    private static final int MAX_CHANGES_PAGE_BYTES = 8 << 20;
 
     private final NodeRuntime runtime;
     private final ClusterView view;
@@ -48,6 +54,7 @@ public final class BackupOperations {
                         Role.ADMIN,
                         body -> operations.readPage(
                                 AdminOperation.decodeRequest(BackupMethods.READ_PAGE.requestCodec(), body))),
+                new AdminOperation(ArchivePage.OPERATION, Role.ADMIN, operations::readChanges),
                 new AdminOperation(BackupMethods.RENEW_OPERATION, Role.ADMIN, body -> {
                     decodeSnapshot(body).renewPins(runtime, view);
                     return CompletableFuture.completedFuture(new byte[0]);
@@ -82,7 +89,8 @@ public final class BackupOperations {
         FeedCursor cursor =
                 schema.feed() == null ? null : new FeedCursor(view.getEpoch(timestamp), Version.getLastAt(timestamp));
         return PinnedSnapshot.pinAllReplicas(runtime, view, timestamp)
-                .thenApply(pinned -> new Session(pinned, schema, cursor));
+                .thenApply(
+                        pinned -> new Session(pinned, schema, cursor, cursor == null ? 0 : runtime.getEpochMillis()));
     }
 
     /** The data may still violate an index that is being built, so the backup has the unique index that it is to replace. */
@@ -99,6 +107,26 @@ public final class BackupOperations {
         return new SchemaSpec(
                         indexes.stream().map(SchemaSpec.Index::of).toList(), schema.edgeOrders(), schema.expiryRules())
                 .withFeed(schema.feed());
+    }
+
+    private CompletableFuture<byte[]> readChanges(byte[] body, RequestContext context) {
+        FeedCursor cursor = FeedCursor.parse(new String(body, StandardCharsets.UTF_8));
+        // The records exist as pulled, and in the response.
+        int pageBytes = (int) Math.min(MAX_CHANGES_PAGE_BYTES, context.getMaxMemoryBytes() / 4);
+        context.reserveMemory(2L * pageBytes);
+        long startMillis = runtime.getEpochMillis();
+        return new FeedMerger(view)
+                .readPage(cursor, pageBytes, context.getDeadlineNanos())
+                .thenCompose(changes -> {
+                    Schema schema = view.getMap().schema();
+                    long timestamp = changes.current().version().commitTimestamp();
+                    ArchivePage page = new ArchivePage(
+                            changes,
+                            startMillis,
+                            schema.version(),
+                            Json.toBytes(getReadySchema(schema, timestamp).withFeed(null)));
+                    return runtime.getLoop().runInBackground(() -> ArchivePage.BODY_CODEC.toBytes(page));
+                });
     }
 
     private CompletableFuture<byte[]> readPage(PageRequest request) {

@@ -14,7 +14,6 @@ import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import io.stratagraph.model.schema.SchemaSpec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 
 /** The JSON conventions of the operator protocol, of command output, of backup manifests and of {@code cluster.json}. */
 public final class Json {
@@ -45,8 +44,8 @@ public final class Json {
     private Json() {}
 
     /** Returns the {@code format_version} of a file whose other fields depend on it, or 0 if it has none. */
-    public static int readFormatVersion(Path file) throws IOException {
-        VersionedFile content = MAPPER.readValue(file.toFile(), VersionedFile.class);
+    public static int readFormatVersion(byte[] json) throws IOException {
+        VersionedFile content = MAPPER.readValue(json, VersionedFile.class);
         return content == null ? 0 : content.formatVersion();
     }
 

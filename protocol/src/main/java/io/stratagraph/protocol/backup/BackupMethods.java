@@ -125,11 +125,13 @@ public final class BackupMethods {
      *
      * @param schema the edge orders, and the indexes that were ready
      * @param cursor where the change feed continues the snapshot; null unless {@code schema} has a feed
+     * @param epochMillis a wall time just after the snapshot; 0 without {@code cursor}
      */
     public record Session(
             PinnedSnapshot snapshot,
             SchemaSpec schema,
-            @Nullable FeedCursor cursor) {
+            @Nullable FeedCursor cursor,
+            long epochMillis) {
         /** Reads to the end of its input, so a session must be the last component of a record that contains it. */
         public static final Codec<Session> CODEC = Codec.of(Session::writeSession, Session::readSession);
 
@@ -142,14 +144,16 @@ public final class BackupMethods {
             SchemaSpec.CODEC.encode(writer, session.schema);
             if (session.cursor != null) {
                 CURSOR_CODEC.encode(writer, session.cursor);
+                writer.writeSignedVarLong(session.epochMillis);
             }
         }
 
         private static Session readSession(ByteReader reader) {
-            return new Session(
-                    SNAPSHOT_CODEC.decode(reader),
-                    SchemaSpec.CODEC.decode(reader),
-                    reader.hasRemaining() ? CURSOR_CODEC.decode(reader) : null);
+            PinnedSnapshot snapshot = SNAPSHOT_CODEC.decode(reader);
+            SchemaSpec schema = SchemaSpec.CODEC.decode(reader);
+            return reader.hasRemaining()
+                    ? new Session(snapshot, schema, CURSOR_CODEC.decode(reader), reader.readSignedVarLong())
+                    : new Session(snapshot, schema, null, 0);
         }
     }
 }

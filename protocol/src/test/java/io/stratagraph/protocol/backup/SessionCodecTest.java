@@ -22,7 +22,7 @@ class SessionCodecTest {
 
     @Test
     void keepsTheReleasedLayoutForDenseIds() {
-        Session session = new Session(PinnedSnapshot.fromLists(7, 8, List.of(0, 1), HOLDERS), SCHEMA, null);
+        Session session = new Session(PinnedSnapshot.fromLists(7, 8, List.of(0, 1), HOLDERS), SCHEMA, null, 0);
         byte[] released = Codecs.forType(ReleasedSession.class)
                 .toBytes(new ReleasedSession(new ReleasedSnapshot(7, 8, HOLDERS), SCHEMA));
 
@@ -37,7 +37,7 @@ class SessionCodecTest {
     @Test
     void keepsTheReleasedLayoutInsideAnotherRecord() {
         JobState state = new JobState(
-                "export", new Session(PinnedSnapshot.fromLists(7, 8, List.of(0, 1), HOLDERS), SCHEMA, null));
+                "export", new Session(PinnedSnapshot.fromLists(7, 8, List.of(0, 1), HOLDERS), SCHEMA, null, 0));
         byte[] released = Codecs.forType(ReleasedJobState.class)
                 .toBytes(new ReleasedJobState(
                         "export", new ReleasedSession(new ReleasedSnapshot(7, 8, HOLDERS), SCHEMA)));
@@ -48,7 +48,7 @@ class SessionCodecTest {
 
     @Test
     void keepsSparseIdsInTheirOrder() {
-        Session session = new Session(PinnedSnapshot.fromLists(7, 8, List.of(900, 4), HOLDERS), SCHEMA, null);
+        Session session = new Session(PinnedSnapshot.fromLists(7, 8, List.of(900, 4), HOLDERS), SCHEMA, null, 0);
 
         PinnedSnapshot decoded =
                 Session.CODEC.fromBytes(Session.CODEC.toBytes(session)).snapshot();
@@ -67,7 +67,7 @@ class SessionCodecTest {
     @Test
     void releasedDecoderRefusesSparseIds() {
         byte[] encoded = Session.CODEC.toBytes(
-                new Session(PinnedSnapshot.fromLists(7, 8, List.of(5, 4), HOLDERS), SCHEMA, null));
+                new Session(PinnedSnapshot.fromLists(7, 8, List.of(5, 4), HOLDERS), SCHEMA, null, 0));
 
         assertThatThrownBy(() -> Codecs.forType(ReleasedSession.class).fromBytes(encoded))
                 .isInstanceOf(MalformedDataException.class);

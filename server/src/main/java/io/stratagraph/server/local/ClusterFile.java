@@ -61,7 +61,7 @@ public record ClusterFile(
             throw new CommandException("directory=%s holds no cluster: %s is missing".formatted(directory, NAME));
         }
         try {
-            int formatVersion = Json.readFormatVersion(path);
+            int formatVersion = Json.readFormatVersion(Files.readAllBytes(path));
             if (formatVersion != FORMAT_VERSION) {
                 throw new CommandException("%s has format_version=%d; this release reads format_version=%d"
                         .formatted(path, formatVersion, FORMAT_VERSION));

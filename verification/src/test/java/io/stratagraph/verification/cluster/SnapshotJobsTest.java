@@ -16,6 +16,7 @@ import io.stratagraph.client.backup.BackupWriter;
 import io.stratagraph.client.components.ComponentFinder;
 import io.stratagraph.client.components.Components;
 import io.stratagraph.client.export.GraphExporter;
+import io.stratagraph.client.files.LocalLocation;
 import io.stratagraph.client.load.ServerDiscovery;
 import io.stratagraph.client.snapshot.ClusterSnapshot;
 import io.stratagraph.client.snapshot.ResumableOutput;
@@ -168,7 +169,7 @@ class SnapshotJobsTest {
             throws IOException {
         Path backup = parent.resolve("backup");
 
-        assertThatThrownBy(() -> new ResumableOutput(backup)
+        assertThatThrownBy(() -> new ResumableOutput(new LocalLocation(backup))
                         .runJob(openConnection(), "backup create", false, (snapshot, output) -> {
                             if (!resumes) {
                                 PathUtils.deleteDirectory(backup);
@@ -177,13 +178,14 @@ class SnapshotJobsTest {
                             return BackupWriter.writeBackup(snapshot, output);
                         }))
                 .hasMessageStartingWith("Another command has resumed this job");
-        assertThat(new BackupDirectory(backup).verify().vertexCount()).isPositive();
+        assertThat(new BackupDirectory(new LocalLocation(backup)).verify().vertexCount())
+                .isPositive();
     }
 
     @Test
     @Order(2)
     void resumingRewritesTheFinishedFilesThatWereDamaged(@TempDir Path export) throws IOException {
-        assertThatThrownBy(() -> new ResumableOutput(export)
+        assertThatThrownBy(() -> new ResumableOutput(new LocalLocation(export))
                         .runJob(
                                 openConnection(),
                                 "export --vertex-labels [] --edge-labels []",
@@ -208,7 +210,7 @@ class SnapshotJobsTest {
         Path export = directory.resolve("export");
         ClusterSnapshot.Connection connection = openConnection();
         ComponentFinder.Options options = new ComponentFinder.Options(LINKS, 5, 2, null);
-        assertThatThrownBy(() -> new ResumableOutput(export)
+        assertThatThrownBy(() -> new ResumableOutput(new LocalLocation(export))
                         .runJob(connection, "export --vertex-labels [] --edge-labels []", false, (snapshot, output) -> {
                             Components.Summary expectedSummary = ComponentFinder.findComponents(
                                             snapshot, options, _ -> {})
@@ -291,7 +293,7 @@ class SnapshotJobsTest {
         };
     }
 
-    private static Set<Object> describeGraph(GraphTraversalSource graph) {
+    static Set<Object> describeGraph(GraphTraversalSource graph) {
         Set<Object> facts = new HashSet<>(graph.E().elementMap().toList());
         facts.addAll(graph.V().project("id", "label").by(T.id).by(T.label).toList());
         facts.addAll(graph.V()

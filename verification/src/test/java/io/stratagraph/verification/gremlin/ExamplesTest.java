@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Runs the examples of docs/guide.md on every supported driver, through HAProxy with the shipped configuration. */
 @Timeout(180)
 @Tag("cluster")
-class ExamplesTest {
+public class ExamplesTest {
     private static final int PAYMENT_COUNT = 1_500;
     private static final int FRONT_COUNT = 2;
 
@@ -59,7 +59,7 @@ class ExamplesTest {
         haproxy = builder.start();
     }
 
-    static boolean isInstalled(String program) {
+    public static boolean isInstalled(String program) {
         return Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
                 .anyMatch(directory -> Files.isExecutable(Path.of(directory, program)));
     }

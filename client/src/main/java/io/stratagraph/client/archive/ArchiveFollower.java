@@ -1,0 +1,167 @@
+package io.stratagraph.client.archive;
+
+import io.stratagraph.client.archive.ChangeArchive.Position;
+import io.stratagraph.model.Version;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.protocol.backup.ArchivePage;
+import io.stratagraph.protocol.feed.FeedCursor;
+import io.stratagraph.protocol.feed.FeedMerger;
+import io.stratagraph.protocol.feed.FeedRecord;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Appends the change feed to an archive. Its only state is the archive, so a new follower continues where an earlier one stopped. */
+public final class ArchiveFollower {
+    private static final Duration SEGMENT_PERIOD = Duration.ofSeconds(3);
+    private static final Duration POLL_DELAY = Duration.ofMillis(500);
+    private static final int FULL_SEGMENT_BYTES = 16 << 20;
+
+    private final ChangeArchive archive;
+    private final Function<FeedCursor, ArchivePage> pageReader;
+    private final Consumer<String> progressListener;
+
+    /** The pages of one segment. */
+    private record Pages(FeedCursor start, List<ArchivePage> pages) {
+        FeedCursor getEnd() {
+            return pages.getLast().changes().cursor();
+        }
+    }
+
+    /** {@code pageReader} returns the page after a cursor, and retries for as long as the caller wants to outlast an outage. */
+    public ArchiveFollower(
+            ChangeArchive archive, Function<FeedCursor, ArchivePage> pageReader, Consumer<String> progressListener) {
+        this.archive = archive;
+        this.pageReader = pageReader;
+        this.progressListener = progressListener;
+    }
+
+    /** Archives all that was acknowledged before the call, and returns the end. */
+    public Position followUntilCurrent() throws IOException, InterruptedException {
+        Position end = archive.findEnd();
+        ArchivePage first = pageReader.apply(end.cursor());
+        archive.createHead();
+        Version current = first.changes().current().version();
+        while (end.precedesVersion(current) || end.epochMillis() < first.epochMillis()) {
+            end = appendPages(end, readPages(end.cursor(), Duration.ZERO));
+        }
+        return end;
+    }
+
+    /** Ends only by an exception. A failure to write is retried, since the cluster keeps the changes meanwhile. */
+    public void followForever() throws IOException, InterruptedException {
+        Position end = archive.findEnd();
+        Pages pages = readPages(end.cursor(), Duration.ZERO);
+        archive.createHead();
+        progressListener.accept("Following the changes from cursor=" + end.cursor());
+        while (true) {
+            FeedCursor nextStart = pages.getEnd();
+            CompletableFuture<Pages> next = new CompletableFuture<>();
+            Thread reader = Thread.startVirtualThread(() -> {
+                try {
+                    next.complete(readPages(nextStart, SEGMENT_PERIOD));
+                } catch (InterruptedException | RuntimeException e) {
+                    next.completeExceptionally(e);
+                }
+            });
+            try {
+                end = appendWithRetries(end, pages);
+                reader.join();
+            } finally {
+                reader.interrupt();
+            }
+            pages = next.join();
+        }
+    }
+
+    private Position appendWithRetries(Position end, Pages pages) throws InterruptedException {
+        while (true) {
+            try {
+                return appendPages(end, pages);
+            } catch (IOException e) {
+                progressListener.accept("Retrying after " + e);
+                Thread.sleep(SEGMENT_PERIOD);
+            }
+        }
+    }
+
+    private Position appendPages(Position end, Pages pages) throws IOException {
+        if (!end.precedesVersion(pages.getEnd().version())) {
+            return end;
+        }
+        Segment segment = buildSegment(end, pages);
+        archive.appendSegment(segment);
+        return end.advanceBy(segment);
+    }
+
+    private Pages readPages(FeedCursor start, Duration period) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        Pages pages = new Pages(start, new ArrayList<>());
+        long byteCount = 0;
+        for (FeedCursor cursor = start; ; cursor = pages.getEnd()) {
+            ArchivePage page = pageReader.apply(cursor);
+            pages.pages().add(page);
+            for (FeedMerger.Transaction transaction : page.changes().transactions()) {
+                for (FeedRecord record : transaction.records()) {
+                    byteCount += record.getEncodedByteCount();
+                }
+            }
+            boolean isTruncated = page.changes().isTruncated();
+            Duration timeout = isTruncated ? SEGMENT_PERIOD : period;
+            if (byteCount >= FULL_SEGMENT_BYTES || System.nanoTime() - startNanos >= timeout.toNanos()) {
+                return pages;
+            }
+            if (!isTruncated) {
+                Thread.sleep(POLL_DELAY);
+            }
+        }
+    }
+
+    /** A restore stops before the first transaction after its time, so one transaction completes every earlier time. */
+    private Segment buildSegment(Position end, Pages pages) {
+        List<Segment.Transaction> transactions =
+                pages.pages().stream().flatMap(page -> page.changes().transactions().stream()).toList().parallelStream()
+                        .map(ArchiveFollower::convertTransaction)
+                        .toList();
+        long completeMillis = end.epochMillis();
+        for (Segment.Transaction transaction : transactions) {
+            completeMillis = Math.max(completeMillis, transaction.epochMillis() - 1);
+        }
+        for (ArchivePage page : pages.pages()) {
+            completeMillis = Math.max(completeMillis, page.isCurrent() ? page.epochMillis() : 0);
+        }
+        ArchivePage last = pages.pages().getLast();
+        return new Segment(
+                archive.getBackupDigest(),
+                pages.start(),
+                pages.getEnd(),
+                completeMillis,
+                new Segment.ObservedSchema(last.epochMillis(), last.schemaVersion(), last.schemaJson()),
+                transactions);
+    }
+
+    private static Segment.Transaction convertTransaction(FeedMerger.Transaction transaction) {
+        List<Mutation> mutations = new ArrayList<>();
+        long epochMillis = 0;
+        for (FeedRecord record : transaction.records()) {
+            FeedRecord.Share share = record.decodeShare();
+            epochMillis = Objects.requireNonNull(share.origin(), "A share after the start of the feed has no origin")
+                    .epochMillis();
+            for (Mutation mutation : share.mutations()) {
+                if (ElementTable.changesElement(mutation)) {
+                    mutations.add(mutation);
+                }
+            }
+        }
+        return new Segment.Transaction(
+                transaction.version(),
+                epochMillis,
+                transaction.records().getFirst().schemaVersion(),
+                mutations);
+    }
+}

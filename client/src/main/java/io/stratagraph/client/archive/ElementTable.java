@@ -1,0 +1,89 @@
+package io.stratagraph.client.archive;
+
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.VertexRecord;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The vertices and edges that result from mutations, in the order of their creation. */
+final class ElementTable {
+    /** About the heap of a decoded element or property beside its encoded bytes. */
+    private static final int OVERHEAD_BYTES = 400;
+
+    private final Map<ElementId, VertexRecord> vertices = new LinkedHashMap<>();
+    private final Map<EdgeKey, EdgeRecord> edges = new LinkedHashMap<>();
+    private long addedBytes;
+
+    /** Returns false for what a restore derives again: claims, incoming edge halves, and the marks of drops. */
+    static boolean changesElement(Mutation mutation) {
+        return switch (mutation) {
+            case Mutation.CreateVertex _, Mutation.DropVertex _, Mutation.SetProperty _ -> true;
+            case Mutation.AddEdge write -> write.half() == Direction.OUT;
+            case Mutation.RemoveEdge write -> write.half() == Direction.OUT;
+            case Mutation.PutClaim _, Mutation.RemoveClaim _, Mutation.MarkVertex _ -> false;
+        };
+    }
+
+    /** Returns the {@link ElementId} of the vertex, or the {@link EdgeKey} of the edge, that {@code mutation} changes. */
+    static Object getElementKey(Mutation mutation) {
+        return switch (mutation) {
+            case Mutation.CreateVertex write -> write.vertex().id();
+            case Mutation.DropVertex write -> write.vertex();
+            case Mutation.SetProperty write -> write.vertex();
+            case Mutation.AddEdge write -> write.edge().key();
+            case Mutation.RemoveEdge write -> write.edge().key();
+            default -> throw new IllegalArgumentException("No element is changed by mutation=" + mutation);
+        };
+    }
+
+    /** An element may be absent, since a backup omits a vertex whose drop has begun. */
+    void applyMutation(Mutation mutation, int encodedByteCount) {
+        boolean isAddition = switch (mutation) {
+            case Mutation.CreateVertex(VertexRecord vertex) -> vertices.put(vertex.id(), vertex) == null;
+            case Mutation.AddEdge(Direction _, EdgeRecord edge) -> edges.put(edge.key(), edge) == null;
+            case Mutation.SetProperty write -> setProperty(write);
+            default -> {
+                Object key = getElementKey(mutation);
+                (key instanceof EdgeKey ? edges : vertices).remove(key);
+                yield false;
+            }
+        };
+        addedBytes += isAddition ? encodedByteCount + OVERHEAD_BYTES : 0;
+    }
+
+    /** Returns whether the key is new. */
+    private boolean setProperty(Mutation.SetProperty write) {
+        VertexRecord vertex = vertices.get(write.vertex());
+        if (vertex == null) {
+            return false;
+        }
+        Map<String, List<PropertyValue>> properties = new LinkedHashMap<>(vertex.properties());
+        if (write.values().isEmpty()) {
+            properties.remove(write.key());
+        } else {
+            properties.put(write.key(), write.values());
+        }
+        vertices.put(vertex.id(), new VertexRecord(vertex.id(), vertex.label(), properties));
+        return properties.size() > vertex.properties().size();
+    }
+
+    /** Returns whether the table may take more than {@code maxBytes}, and has elements that could be kept apart. */
+    boolean exceedsSize(long maxBytes) {
+        return addedBytes > maxBytes && vertices.size() + edges.size() > 1;
+    }
+
+    Collection<VertexRecord> getVertices() {
+        return vertices.values();
+    }
+
+    Collection<EdgeRecord> getEdges() {
+        return edges.values();
+    }
+}

@@ -1,0 +1,9 @@
+package io.stratagraph.client.backup;
+
+/**
+ * The content of a backup's {@code feed.json}. It is not part of the manifest, because release 0.3.0 refuses unknown fields there.
+ *
+ * @param cursor where the change feed continues the snapshot
+ * @param epochMillis a wall time just after the snapshot
+ */
+public record FeedStart(String cursor, long epochMillis) {}

@@ -1,0 +1,107 @@
+package io.stratagraph.client.files;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+
+/** Writes an object of unknown length, which appears when the stream is closed. After a failure it never appears. */
+final class S3Upload extends OutputStream {
+    /** S3 takes 10,000 parts of at least 5 MiB, so a file may have 78 GiB. */
+    private static final int PART_BYTES = 8 << 20;
+
+    private final S3Location file;
+    private final S3Claim claim;
+    private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+    private final List<CompletedPart> parts = new ArrayList<>();
+    private @Nullable String uploadId;
+    private boolean hasEnded;
+
+    S3Upload(S3Location file, S3Claim claim) {
+        this.file = file;
+        this.claim = claim;
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+        write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+        if (hasEnded) {
+            throw new IOException(file + ": the upload has ended");
+        }
+        buffer.write(bytes, offset, length);
+        if (buffer.size() >= PART_BYTES) {
+            try {
+                uploadPart();
+            } catch (IOException e) {
+                throw abortUpload(e);
+            }
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (!hasEnded) {
+            hasEnded = true;
+            try {
+                completeUpload();
+            } catch (IOException e) {
+                throw abortUpload(e);
+            }
+        }
+    }
+
+    private void uploadPart() throws IOException {
+        if (uploadId == null) {
+            uploadId = file.call(client -> client.createMultipartUpload(
+                            request -> request.bucket(file.bucket).key(file.key)))
+                    .uploadId();
+        }
+        int partNumber = parts.size() + 1;
+        String entityTag = file.call(client -> client.uploadPart(
+                        request -> request.bucket(file.bucket)
+                                .key(file.key)
+                                .uploadId(uploadId)
+                                .partNumber(partNumber),
+                        RequestBody.fromBytes(buffer.toByteArray())))
+                .eTag();
+        parts.add(CompletedPart.builder().partNumber(partNumber).eTag(entityTag).build());
+        buffer.reset();
+    }
+
+    private void completeUpload() throws IOException {
+        if (uploadId != null && buffer.size() > 0) {
+            uploadPart();
+        }
+        claim.checkMarker();
+        if (uploadId == null) {
+            file.replaceFile(buffer.toByteArray());
+        } else {
+            file.call(client -> client.completeMultipartUpload(request -> request.bucket(file.bucket)
+                    .key(file.key)
+                    .uploadId(uploadId)
+                    .multipartUpload(upload -> upload.parts(parts))));
+        }
+    }
+
+    /** The parts of an upload that is neither completed nor aborted stay billed. */
+    private IOException abortUpload(IOException failure) {
+        hasEnded = true;
+        if (uploadId != null) {
+            try {
+                file.call(client -> client.abortMultipartUpload(
+                        request -> request.bucket(file.bucket).key(file.key).uploadId(uploadId)));
+            } catch (IOException e) {
+                failure.addSuppressed(e);
+            }
+        }
+        return failure;
+    }
+}
