@@ -160,6 +160,31 @@ It ran none of them, and only counted the lines of pure additions.
 | `ErasureTest`, `WarmUpTest`, `RequestTableTest`, `PartitionSetTest`, `IntentLogTest` | Stricter |
 | `ContendedWritesTest`, `RecordedCostsTest`, `PartialFailureTest`, `CapacityBenchmarkTest`, `PlacementPlannerTest`, `StalledLaneDrainTest`, `LargeTextApplyTest` | As strict: visibility, names and signatures |
 
+## Changes after 6d8f7d51
+
+An independent model that wrote none of these read the removed lines of each changed test up to 7fdc68c9, with their replacements. It ran none of them. Of the deliberate
+bugs, it read only the headers. It also confirmed the rows above for `ConcurrentUpsertTest` (2dab32a8) and `JavaScriptEmptyMapTest` (f7380973).
+
+| Test | Verdict |
+| --- | --- |
+| `KnownStorageIssuesTest`, the memory snapshot | **Narrower, and kept.** The expected failure moved to `RestartRecordTest`, where it is deterministic. It now asserts that no leader is elected, so no test shows the lost write of a data partition on real processes |
+| `CacheUpdaterTest.everyHitOfAListEqualsTheQueryOnAllEdges` | **Slightly weaker, and kept.** The minimum of hits per case fell from 8 to 7. That only guards against a vacuous case; every hit is still compared, in twice as many cases and with mixed types. The other tests of the class keep their assertions |
+| `SearchIsolationTest.testsManyPairsOfWriteAndSearchInManyTasks` | As strict. It takes the minimum of three task counts on both sides of the same bound, which removes the tasks of timers from both |
+| `CheckThenWriteTest`, the two tests without conflicts | Follow the deliberate change. They subtract the attempts that the product counts as stale provisional snapshots, so they trust that counter, and bound no such attempts |
+| The simulator's `HistoryChecker` | Stricter: a final error now counts as an observation. It exempts only a provisional attempt that neither committed nor reached its client |
+| The simulator's `FeedScenario` | Stricter. A repair explains only the refusal of a cursor of an earlier epoch |
+| The simulator's `SlotTables`, and `PartitionSetTest` | The idle incoming and retired partitions are gone, and one test skips the incoming stage. Seeds and `SplitTest` run real splits instead |
+| `SearchRefreshTest` | The removal in the test of one tie is now a refreshing write, since no other can tie. The new test of three writes had depended on the order of two ids; it now takes both outcomes in 20 rounds, and requires the right one for each |
+| `SplitTest`, the feed's cursor | It counts changes in place of transactions, because an empty commit now precedes the deletion of a source |
+| `AccessPathGenerator` | **Narrower on the fallback.** It omits `limit(1)` after an `emit()` before `repeat()`, where TinkerPop's step can emit a longer walk first |
+| `QueryPlanTest`, `PlanCacheTest` | Follow the deliberate changes. Two rows that the executor now serves are replaced by ones that it does not, and the members of `within()` moved to the cached scripts |
+| `ThreadPolicyTest` | Follows the new thresholds: five windows of saturation in place of three. It has two more cases |
+| `VertexMapEncodingTest` | Moved into `DirectEncodingTest`, with the same 500 cases |
+| `cache-ignore-epoch.patch` | Same bug. `FrontCacheTest` must catch it, since random seeds did not |
+| `recorded-costs.txt` | Recorded again. Up to e5f861e9, the front server's allocation for `ip_range` and `recent_flags` rose by 15 to 20%; most other rows fell |
+| `RandomFaultsTest`, `WarmUpTest`, `SlowNetworkCounterTest`, `KeySplitterTest` | Stricter |
+| All others | As strict: signatures, the second timestamp method, added rows and extracted methods |
+
 ## Tests that had not been seen to fail
 
 An independent model undid each fix, or the line that carries it, and ran the tests. None needed a repair.
