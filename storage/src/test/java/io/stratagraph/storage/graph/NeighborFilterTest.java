@@ -46,6 +46,18 @@ class NeighborFilterTest {
         assertLookup(LINK_COUNT - 1, timestamp);
     }
 
+    @Example
+    void findsTheNeighborsThatAreAddedDuringTheScan() {
+        createLinks(List.of());
+        for (long neighbor = LINK_COUNT; neighbor < LINK_COUNT + 100; neighbor++) {
+            assertLookup(neighbor, timestamp);
+            toggleLink(neighbor);
+        }
+        fixture.simulation.runFor(Duration.ofMillis(50));
+
+        LongStream.range(LINK_COUNT, LINK_COUNT + 100).forEach(neighbor -> assertLookup(neighbor, timestamp));
+    }
+
     @Property(seed = "1", tries = 12)
     void agreesWithTheHistoryOfEachNeighbor(@ForAll long seed, @ForAll boolean isOrdered) {
         SplittableRandom random = new SplittableRandom(seed);
