@@ -93,3 +93,10 @@ the fallback timed out after 100 s. It stays linear: 20 million edges took 41 s 
 | `aggregate` | Only where its value does not depend on laziness: at the top level, and in the body of a top-level loop that only `cap` reads afterwards |
 
 Accepting a literal map in `merge()` changed one error message, and failed one Gherkin scenario until that message was restored.
+
+## The size of a side effect
+
+To run `aggregate` on the executor, `Values.estimateBytes` was changed to ignore the counts of a `BulkSet`. The checks of written values and of
+responses used the same function, which a test of the former noticed. `cap` with a count of 2^40 then exhausted the heap in plain JSON, which writes each
+repetition. These checks and the plain JSON serializer now use `estimateExpandedBytes`. Counting repetitions everywhere was rejected: it would refuse
+`aggregate('x')` after a few hops, although its memory is proportional to the distinct members.

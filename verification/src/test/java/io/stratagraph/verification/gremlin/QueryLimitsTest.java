@@ -122,6 +122,20 @@ class QueryLimitsTest {
                 .contains("limit of 16777216 bytes");
     }
 
+    /** Untyped JSON has no counts, so it writes each repetition in a side effect. */
+    @ParameterizedTest
+    @ValueSource(strings = {"g", "g.withSideEffect('unused', 0)"})
+    @Timeout(60)
+    void refusesAResultWhoseRepetitionsExceedTheValueLimit(String source) throws Exception {
+        String script =
+                source + ".inject(1).repeat(union(identity(), identity()).barrier()).times(40).aggregate('x').cap('x')";
+
+        assertThat(HttpProbe.of(cluster.getEndpoint(0))
+                        .postScript(script, "Accept", HttpProbe.PLAIN_JSON)
+                        .body())
+                .contains("exceeds the limit");
+    }
+
     @Test
     void refusesAScriptThatMultipliesABinding() {
         String script = "g.inject(" + "x,".repeat(100_000) + "x)";

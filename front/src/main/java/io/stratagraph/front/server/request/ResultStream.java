@@ -78,7 +78,8 @@ public final class ResultStream implements ResultSink {
         if (results.size() <= MAX_INLINE_RESULT_COUNT && request.context().getWorkClass() != WorkClass.BACKGROUND) {
             return addMessages(responder.encodeMessages(results, batchSize, last), last);
         }
-        long resultBytes = results.stream().mapToLong(Values::estimateBytes).sum();
+        long resultBytes =
+                results.stream().mapToLong(Values::estimateExpandedBytes).sum();
         request.state().reserveMemory(resultBytes);
         unencodedResults = results;
         int unencodedCount = results.size();

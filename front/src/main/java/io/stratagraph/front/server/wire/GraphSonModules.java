@@ -4,6 +4,7 @@ import io.stratagraph.front.server.driver.DriverProfile;
 import io.stratagraph.front.server.driver.MapKeyCheck;
 import io.stratagraph.front.server.driver.WireDates;
 import io.stratagraph.model.value.Dates;
+import io.stratagraph.query.plan.value.Values;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -51,6 +52,8 @@ public final class GraphSonModules {
                     @Override
                     public void serialize(Object items, JsonGenerator generator, SerializerProvider provider)
                             throws IOException {
+                        // Throws if the repetitions exceed the limit of a value.
+                        Values.estimateExpandedBytes(items);
                         generator.writeStartArray();
                         for (Object item : (BulkSet<?>) items) {
                             provider.defaultSerializeValue(item, generator);

@@ -145,7 +145,7 @@ public final class TransactionBridge {
     /** Applies the queued writes if they hold the copy of a large {@code value}, so that the transaction's limit bounds such copies. */
     void flushIfLarge(@Nullable Object value) {
         if ((value instanceof Collection || value instanceof Map)
-                && Values.estimateBytes(value) > MAX_QUEUED_VALUE_BYTES) {
+                && Values.estimateExpandedBytes(value) > MAX_QUEUED_VALUE_BYTES) {
             callOnLoop(_ -> CompletableFuture.completedFuture(true));
         }
     }

@@ -125,7 +125,12 @@ public final class Values {
 
     /** Returns the approximate heap size of {@code value} if it shared nothing, and refuses one past the limits. */
     public static long estimateBytes(@Nullable Object value) {
-        return estimateBytes(value, 0);
+        return estimateBytes(value, 0, false);
+    }
+
+    /** Like {@link #estimateBytes}, but counts each repetition in a {@link BulkSet}, since an encoder may write them all. */
+    public static long estimateExpandedBytes(@Nullable Object value) {
+        return estimateBytes(value, 0, true);
     }
 
     /** Records that the memory of the edges in {@code value} is charged until the query ends, so that it counts once. */
@@ -137,7 +142,7 @@ public final class Values {
         }
     }
 
-    private static long estimateBytes(@Nullable Object value, int depth) {
+    private static long estimateBytes(@Nullable Object value, int depth, boolean expandsBulks) {
         if (value instanceof VertexValue || value instanceof ElementId) {
             return VERTEX_BYTES;
         }
@@ -162,7 +167,7 @@ public final class Values {
         if (value instanceof ProjectedMap map) {
             long byteCount = ENTRY_BYTES + map.getKeyLength();
             for (Object member : map.getMembers()) {
-                byteCount = checkSize(byteCount + estimateBytes(member, depth + 1));
+                byteCount = checkSize(byteCount + estimateBytes(member, depth + 1, expandsBulks));
             }
             return byteCount;
         }
@@ -170,44 +175,48 @@ public final class Values {
             // An iterator's calls are not inlined here, since all kinds of collection share them.
             long byteCount = ENTRY_BYTES;
             for (int index = 0; index < items.size(); index++) {
-                byteCount = checkSize(byteCount + estimateBytes(items.get(index), depth + 1));
+                byteCount = checkSize(byteCount + estimateBytes(items.get(index), depth + 1, expandsBulks));
             }
             return byteCount;
         }
         if (value instanceof HashMap<?, ?> map) {
-            return sumEntryBytes(map, depth + 1);
+            return sumEntryBytes(map, depth + 1, expandsBulks);
         }
         if (value instanceof Enum || value instanceof Boolean) {
             return SCALAR_BYTES;
         }
         return switch (value) {
-            case Traverser<?> traverser -> estimateBytes(traverser.get(), depth);
-            case Property<?> property -> ENTRY_BYTES + estimateBytes(property.value(), depth);
-            case Element element -> EDGE_BYTES + sumBytes(IteratorUtils.list(element.properties()), depth);
+            case Traverser<?> traverser -> estimateBytes(traverser.get(), depth, expandsBulks);
+            case Property<?> property -> ENTRY_BYTES + estimateBytes(property.value(), depth, expandsBulks);
+            case Element element ->
+                EDGE_BYTES + sumBytes(IteratorUtils.list(element.properties()), depth, expandsBulks);
             case byte[] bytes -> ENTRY_BYTES + (long) bytes.length;
             case ByteBuffer bytes -> ENTRY_BYTES + (long) bytes.remaining();
-            case Collection<?> items -> sumBytes(CanonicalValues.ignoreBulk(items), depth + 1);
-            case Map<?, ?> map -> sumEntryBytes(map, depth + 1);
-            case Path path -> sumBytes(path.objects(), depth + 1) + (long) ENTRY_BYTES * path.size();
+            case Collection<?> items ->
+                sumBytes(expandsBulks ? items : CanonicalValues.ignoreBulk(items), depth + 1, expandsBulks);
+            case Map<?, ?> map -> sumEntryBytes(map, depth + 1, expandsBulks);
+            case Path path -> sumBytes(path.objects(), depth + 1, expandsBulks) + (long) ENTRY_BYTES * path.size();
             case Map.Entry<?, ?> entry ->
-                estimateBytes(entry.getKey(), depth + 1) + estimateBytes(entry.getValue(), depth + 1);
+                estimateBytes(entry.getKey(), depth + 1, expandsBulks)
+                        + estimateBytes(entry.getValue(), depth + 1, expandsBulks);
             case null, default -> SCALAR_BYTES;
         };
     }
 
-    private static long sumBytes(Collection<?> items, int depth) {
+    private static long sumBytes(Collection<?> items, int depth, boolean expandsBulks) {
         long byteCount = ENTRY_BYTES;
         for (Object item : items) {
-            byteCount = checkSize(byteCount + estimateBytes(item, depth));
+            byteCount = checkSize(byteCount + estimateBytes(item, depth, expandsBulks));
         }
         return byteCount;
     }
 
-    private static long sumEntryBytes(Map<?, ?> map, int depth) {
+    private static long sumEntryBytes(Map<?, ?> map, int depth, boolean expandsBulks) {
         long byteCount = ENTRY_BYTES;
         for (Map.Entry<?, ?> entry : map.entrySet()) {
-            byteCount = checkSize(
-                    byteCount + estimateBytes(entry.getKey(), depth) + estimateBytes(entry.getValue(), depth));
+            byteCount = checkSize(byteCount
+                    + estimateBytes(entry.getKey(), depth, expandsBulks)
+                    + estimateBytes(entry.getValue(), depth, expandsBulks));
         }
         return byteCount;
     }
