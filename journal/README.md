@@ -21,8 +21,10 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [recovery-epochs](decisions/recovery-epochs.md) | Detecting and repairing lost commits |
 | [replica-repair](decisions/replica-repair.md) | Rebuilds that finish under writes and over slow links |
 | [deferred-resume](decisions/deferred-resume.md) | Why a restarted metadata majority waits for a running voter |
-| [deactivating-an-absent-replica](decisions/deactivating-an-absent-replica.md) | Modelled, not built: surviving a reboot while another machine is down |
+| [deactivating-an-absent-replica](decisions/deactivating-an-absent-replica.md) | Surviving a reboot while another machine is down |
 | [write-path-on-storage](decisions/write-path-on-storage.md) | The profile of a write against the roofline |
+| [write-path-round-trips](decisions/write-path-round-trips.md) | A write's profile on all tiers, and the gain of each change |
+| [online-splits](decisions/online-splits.md) | Copying a partition into new Raft groups, with the cluster map as the commit point |
 
 ## Cluster management
 
@@ -54,6 +56,9 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [search-lock-slices](decisions/search-lock-slices.md) | Testing search locks in slices without missing a match |
 | [search-refresh](decisions/search-refresh.md) | Repeating a write's searches at its commit timestamp |
 | [change-feed](decisions/change-feed.md) | Sorted ranges from storage, and no state for a reader |
+| [assumed-vertices](decisions/assumed-vertices.md) | Writes whose prepare checks that their vertices exist |
+| [stable-timestamps](decisions/stable-timestamps.md) | Reads at a timestamp that trails the commits in progress |
+| [restore-to-a-time](decisions/restore-to-a-time.md) | Merging a backup with the archived feed, and S3 |
 
 ## Reads and storage
 
@@ -74,6 +79,9 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [read-protocol](decisions/read-protocol.md) | Late results, windows and bounded waits |
 | [follower-reads](decisions/follower-reads.md) | Read barriers, forwarding and slow replicas |
 | [front-cache](decisions/front-cache.md) | A coherent cache on front servers, updated in place from a change stream |
+| [front-cache-table](decisions/front-cache-table.md) | Why the first front cache was slower than none, and its lock-free table |
+| [replicated-filter](decisions/replicated-filter.md) | Bloom filters of the vertices that pass a rare test |
+| [neighbor-filters](decisions/neighbor-filters.md) | Filters of the neighbors in long lists, for `mergeE` |
 
 ## Indexes
 
@@ -99,6 +107,8 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [path-equality](decisions/path-equality.md) | Correcting the equality of paths without replacing TinkerPop's classes |
 | [vertex-property-ids-are-strings](decisions/vertex-property-ids-are-strings.md) | Unique ids of vertex properties |
 | [request-templates](decisions/request-templates.md) | Binding plans from the bytes of recurring requests |
+| [id-columns](decisions/id-columns.md) | Columns of ids, encoded rows and filters, and a lane's profile against its floor |
+| [access-paths](decisions/access-paths.md) | Incremental sorts, look-ups by values of the row, index intersection and pair seeks |
 
 ## Clients and commands
 
@@ -131,6 +141,8 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [saturation](decisions/saturation.md) | Pacing and shedding on saturated lanes, and a slow leader |
 | [hot-partition](decisions/hot-partition.md) | Costs that grew with delay, the prepare window, and the round trips of writes |
 | [tail-latency](decisions/tail-latency.md) | The causes of p99 on one host |
+| [threads-and-ticks](decisions/threads-and-ticks.md) | Threads that follow the load, direct writes, and passing requests between lanes |
+| [backlog-allowance](decisions/backlog-allowance.md) | Admission after elections and pauses, and at three times the capacity |
 
 ## Measurements
 
@@ -153,6 +165,7 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [lean-request-path](measurements/lean-request-path.md) | The profile of a lane, each change's gain, and one that was reverted |
 | [change-feed-cost](measurements/change-feed-cost.md) | CPU, disk and reader latency with the change feed on and off |
 | [capacity-of-the-first-changes](measurements/capacity-of-the-first-changes.md) | The joint gain of request templates and the write path over 0.3.0 |
+| [failures-at-peak-traffic](measurements/failures-at-peak-traffic.md) | The `peak_*` scenarios of the fault runner |
 
 ## Verification
 
