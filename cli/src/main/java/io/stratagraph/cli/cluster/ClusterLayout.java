@@ -45,8 +45,12 @@ public record ClusterLayout(
 
     /** Returns this layout with nodes that skip the warm-up, for a cluster that lives too briefly to gain from it. */
     public ClusterLayout withoutWarmUp() {
+        return withNodeArgument(NO_WARM_UP_OPTION);
+    }
+
+    public ClusterLayout withNodeArgument(String argument) {
         List<String> arguments = new ArrayList<>(nodeArguments);
-        arguments.add(NO_WARM_UP_OPTION);
+        arguments.add(argument);
         return new ClusterLayout(frontCount, shape, basePort, memoryBytes, arguments);
     }
 

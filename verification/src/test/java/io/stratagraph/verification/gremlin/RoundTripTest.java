@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.bench.shapes.QueryShape;
 import io.stratagraph.bench.shapes.ShapeGraph;
+import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.verification.cluster.TestCluster;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,7 +28,9 @@ class RoundTripTest {
 
     @BeforeAll
     static void loadGraph(@TempDir Path directory) throws Exception {
-        cluster = TestCluster.start(directory);
+        // Hits of the front cache would hide round trips.
+        ClusterLayout layout = ClusterLayout.createSmall(2, 3, 2, 3, TestCluster.findFreeBasePort());
+        cluster = TestCluster.start(directory, layout.withNodeArgument("--front-cache-percent=0"));
         cluster.applySchema(ShapeGraph.SCHEMA);
         client = cluster.openDriver(0).connect();
         GRAPH.load(client);
