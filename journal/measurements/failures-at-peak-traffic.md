@@ -14,7 +14,7 @@ No run had a wrong answer, and no checked history a violation. A series is the h
 | `peak_full_restart` | Every `/health` was 200 about 22 s after the kill. No request failed from then on | Met |
 | `peak_overload` | 70% of the capacity within 100 ms; 60% still failed 4 s after the overload | **Missed**, before the [changes to admission](../decisions/backlog-allowance.md#three-times-the-capacity) |
 
-## The same host with the front cache
+## A host of the same kind, with the front cache
 
 `7261070d` with `--front-cache-percent=30` and again 42,000/s; such a build measured a capacity of 57,238/s. Without a fault the p99 was 15 to 22 ms, close to the limit of 20. Three clusters ran the rows in this order.
 The first lost about a tenth of its processor time to the hypervisor, the second 0.2% and the third 0.9%.
