@@ -101,9 +101,8 @@ final class BackupRestoreCommand implements Callable<Integer> {
         try {
             ArchivedState state = ArchivedState.buildState(backup, point, workDirectory, output::printProgress);
             if (state.cursor() != null) {
-                output.printProgress(
-                        "Restoring the state at cursor=%1$s. After an interruption, add --resume --until %1$s"
-                                .formatted(state.cursor()));
+                output.printProgress("Restoring the state at cursor=%s. After an interruption, add --resume%s"
+                        .formatted(state.cursor(), point == null ? " --until " + state.cursor() : ""));
             }
             restoreState(servers, state.directory(), state.manifest(), state.digest());
             BackupSummary.print(output, "Restored", path, state.manifest(), null, startNanos);

@@ -65,7 +65,7 @@ public final class ArchiveFollower {
             Thread reader = Thread.startVirtualThread(() -> {
                 try {
                     next.complete(readPages(nextStart, SEGMENT_PERIOD));
-                } catch (InterruptedException | RuntimeException e) {
+                } catch (InterruptedException | RuntimeException | Error e) {
                     next.completeExceptionally(e);
                 }
             });

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * The graph at one point of a backup and its archive, as the data files of a backup.
  *
  * @param digest identifies the graph, so that only a restore of the same one is resumed
- * @param cursor names the point; null for a backup without the change feed
+ * @param cursor names the point; null for a backup without the change feed. For a time it is that of the last transaction, which
+ *     may precede a change of the schema
  */
 public record ArchivedState(
         BackupDirectory directory,
@@ -76,7 +77,7 @@ public record ArchivedState(
                     merger.getOutput(),
                     merger.writeDataFiles(cursor.version().commitTimestamp(), schemas.chooseSchema(progressListener)),
                     digest,
-                    cursor);
+                    target instanceof RestorePoint.AtCursor(FeedCursor targetCursor) ? targetCursor : cursor);
         }
     }
 
