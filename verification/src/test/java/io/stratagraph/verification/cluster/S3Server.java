@@ -31,8 +31,7 @@ final class S3Server implements AutoCloseable {
                         root.toString(),
                         "--addr=127.0.0.1:" + port,
                         "--auth-key=test,secret",
-                        "--config=/dev/null",
-                        "--dir-cache-time=0s")
+                        "--config=/dev/null")
                 .redirectErrorStream(true)
                 .redirectOutput(root.resolveSibling("rclone.log").toFile())
                 .start();
