@@ -41,3 +41,34 @@ If that version was never observed, it keeps the entries that the observations o
 | `Location`, with a local and an S3 form | Chosen. Uploads are multipart, and downloads are ranges that the SDK retries |
 
 A resumed job revokes a stalled one by deleting its marker. Locally the file system enforces that; on S3 it is a test before each change, so one file can still slip through. A backup's checksums reveal it, an export's files would not.
+
+## Measurements
+
+Commit 9ef5bd9c, one run per size, on 8 cores of a busy shared host, which also ran the generator, the commands and `rclone serve s3`. Each cluster had 1 front, 3 storage and 1 index node with 4,500 MiB.
+During `bench run --rate 8000` (2,000 writes/s): `backup create`, `backup follow`, `export`, and then ten drops of 5,000 edges each. `backup restore --until` took the export's cursor, into a new cluster.
+
+| | 200,000 edges, 25 s of traffic | 2,000,000 edges, 80 s of traffic |
+| --- | --- | --- |
+| The archive trails: the clock after `backup list` minus its `latest_time` | 1.4 to 3.5 s in 4 samples | 0.5 to 3.9 s in 12 samples |
+| `follow --until-current` on a copy of the base, after the traffic, with the JVM's start | 43,929 transactions in 4.7 s: 9,400/s | 156,199 in 5.8 s: 27,000/s |
+| CPU time of that command | 22 s | 27 s |
+| Checking the files and merging | 4.6 s | 6.5 s |
+| Loading and comparing digests | 5.9 s | 18.0 s |
+| Restored vertices and edges | 28,972 and 221,929 | 275,418 and 2,089,461 |
+
+At both sizes, an export of the restored cluster had the rows of the source's export (their count and the sum of their hashes), and `graph verify` and `index verify` found nothing.
+The command's start dominates both catch-up runs, so they show no sustained rate, and **150,000 writes/s is not demonstrated**. The source missed the benchmark's latency limits (write p99 of 142 and 178 ms); there was no run without the follower.
+
+## Fault tests
+
+One history with the commands as processes, under `bench run --rate 300`: a split and a `vertex drop` of 60,000 edges during `backup create`; expiry across the base; then a split, a load, `kill -9` of the follower, of the S3 server,
+and of a front and a storage node, a new index, an edge order added and dropped, and a second `vertex drop`. Restores to a cursor and to a time with the offset +05:30 equaled the exports and schemas of those points, and passed both verifications.
+The second restore was killed and resumed. Separately: TLS with users, a vertex of 28 MB, a killed and resumed `export`, an S3 server paused for 48 s, and keys with spaces, `+`, `%`, `#` and non-ASCII characters.
+
+| Finding | Result |
+| --- | --- |
+| `--resume` with the printed cursor, that of the last transaction, was refused if no transaction followed the snapshot. By the code, it would also add schema entries again that were dropped after that transaction | The command prints the archive's end, or asks for the same `--until`. `ChangeArchiveTest` |
+| An `Error` in the follower's reader thread, such as an exhausted heap, left the command running without archiving | It exits. `ChangeArchiveTest` |
+| With `--dir-cache-time=0s`, rclone 1.73 used over two cores while idle, and `backup verify` of two vertices slowed to 249 s. This first looked like a fault of the client, and voided a first pair of measurements | `S3Server` omits the option |
+| A time during a `vertex drop` restores the hub with its remaining edges (47,712 of 60,000), whereas an export omits it | Kept and documented: reads saw that state. The feed does not show the mark, so completing the drop would lose the hub at a cursor that appears to precede it |
+| `kill -9` of a restore leaves its work directory, and a user without the admin role is refused only after the merge | Not changed |
