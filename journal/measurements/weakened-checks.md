@@ -162,7 +162,7 @@ It ran none of them, and only counted the lines of pure additions.
 
 ## Changes after 6d8f7d51
 
-An independent model that wrote none of these read the removed lines of each changed test up to 7fdc68c9, with their replacements. It ran none of them. Of the deliberate
+An independent model that wrote none of these read the removed lines of each changed test up to d4ebfb7f, with their replacements. It ran none of them. Of the deliberate
 bugs, it read only the headers. It also confirmed the rows above for `ConcurrentUpsertTest` (2dab32a8) and `JavaScriptEmptyMapTest` (f7380973).
 
 | Test | Verdict |
@@ -182,6 +182,7 @@ bugs, it read only the headers. It also confirmed the rows above for `Concurrent
 | `VertexMapEncodingTest` | Moved into `DirectEncodingTest`, with the same 500 cases |
 | `cache-ignore-epoch.patch` | Same bug. `FrontCacheTest` must catch it, since random seeds did not |
 | `recorded-costs.txt` | Recorded again. Up to e5f861e9, the front server's allocation for `ip_range` and `recent_flags` rose by 15 to 20%; most other rows fell |
+| `PathArgumentTest`, `RoundTripTest` | Follow the deliberate changes. Two valid `s3://` addresses became invalid ones, and the round trips are counted without the front cache |
 | `RandomFaultsTest`, `WarmUpTest`, `SlowNetworkCounterTest`, `KeySplitterTest` | Stricter |
 | All others | As strict: signatures, the second timestamp method, added rows and extracted methods |
 
