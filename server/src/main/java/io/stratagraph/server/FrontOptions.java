@@ -50,9 +50,9 @@ final class FrontOptions {
     private ReadPolicy readPolicy = ReadPolicy.LEADER;
 
     /**
-     * A traversal whose rows and lists are cached takes one round trip at any depth, which halved its median latency, and raised the
-     * highest completed rate from 95,000 to 135,000/s. Off because its p99 has not yet won a search for capacity, and it is not measured
-     * at 200 million edges. Turn it on if the vertices that are read often fit. See journal/decisions/front-cache-table.md.
+     * A traversal whose rows and lists are cached takes one round trip at any depth. On 2 million edges, 25% gives 1.35 times the capacity.
+     * Off because it is not measured at 200 million edges or with larger miss ratios, and cold front servers cause more retries with it. Turn it
+     * on if the vertices that are read often fit. See journal/decisions/front-cache-table.md and measurements/capacity-with-threads-and-the-cache.md.
      */
     @Option(
             names = "--front-cache-percent",

@@ -273,6 +273,14 @@ class JavaScriptEmptyMapTest {
                 "g.inject(rows).unfold().as('r').constant('a').as('name').select('r').select('lost').mergeV(project('name').by(select('name')))");
     }
 
+    /** A value to store may miss a key, and the match then reads that value from the graph. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void refusesADefaultForALostKeyThatIsStoredAndThenMatched() throws Exception {
+        refusesAnEmptyMapThatIsMatchedComparedOrStored(
+                "g.inject(rows).unfold().as('r').addV().property('name', coalesce(select('r').select('lost').select('name'), constant('a'))).as('v').mergeV(project('name').by(select('v').values('name')))");
+    }
+
     /** Runs {@code gremlin} in a transaction that is never committed. */
     private static String submit(Object gremlin) throws Exception {
         try (WebSocketProbe probe = new WebSocketProbe(cluster.getEndpoint(0), "app Gremlin-Javascript.3.7.4")) {
