@@ -23,3 +23,9 @@ The cost is that a correct request which unfolds a really empty map before a com
 
 A third test found a merge inside `addE().to()` or `property()`, whose match counted as a value to store. A child traversal with a merge or a side effect is no longer exempt.
 A default that was stored for a lost key, and is then read back into a match, stays accepted: that is the documented limit for stored values.
+
+## A match that reads the stored default
+
+The exemption for values to store assumed that they end in the graph. `addV().property('name', coalesce(select('lost').select('name'), constant('a'))).mergeV(project('name').by('name'))` reads the
+default back, and matched by it. Release 0.3.0 refused that. Tracking which key was stored would be exact, but needs a marker on stored values. Instead, both exemptions now hold only while no step that can
+reach a match reads a property. The price is a refusal of a statement that misses a key of an empty map for a stored value, and also builds a match from unrelated properties.

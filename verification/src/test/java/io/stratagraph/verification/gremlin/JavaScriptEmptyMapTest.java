@@ -274,11 +274,21 @@ class JavaScriptEmptyMapTest {
     }
 
     /** A value to store may miss a key, and the match then reads that value from the graph. */
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void refusesADefaultForALostKeyThatIsStoredAndThenMatched() throws Exception {
-        refusesAnEmptyMapThatIsMatchedComparedOrStored(
-                "g.inject(rows).unfold().as('r').addV().property('name', coalesce(select('r').select('lost').select('name'), constant('a'))).as('v').mergeV(project('name').by(select('v').values('name')))");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "g.inject(rows).unfold().as('r').addV().property('name', coalesce(select('r').select('lost').select('name'), constant('a'))).as('v').mergeV(project('name').by(select('v').values('name')))",
+                "g.inject(rows).unfold().as('r').addV().property('name', coalesce(select('r').select('lost').select('name'), constant('a'))).as('v').mergeV(project('name').by(select('v').by('name')))",
+                "g.inject(rows).unfold().as('r').addV().property('name', coalesce(select('r').select('lost').select('name'), constant('a'))).as('v').mergeV(project('name').by('name'))",
+                "g.inject(rows).unfold().as('r').addV().property('name', coalesce(select('r').select('lost').select('name'), constant('a'))).as('v').mergeV(project('name').by(properties('name').value()))",
+                "g.inject(rows).unfold().as('r').addV().property('name', coalesce(select('r').select('lost').select('name'), constant('a'))).as('v').mergeV(project('name').by(format('%{name}')))",
+                "g.inject(rows).unfold().as('r').addV().property('name', coalesce(select('r').select('lost').select('name'), constant('a'))).as('v').mergeV(valueMap('name').by(unfold()))",
+                "g.inject(rows).unfold().as('r').addV().property('name', coalesce(select('r').select('lost').select('name'), constant('a'))).as('v').mergeV(elementMap('name'))",
+                "g.inject(rows).unfold().as('r').addV().property('name', coalesce(select('r').select('lost').select('name'), constant('a'))).as('v').V().elementMap('name').mergeV()",
+                "g.inject(rows).unfold().as('r').V(1).as('v').sideEffect(select('r').select('lost').unfold().as('kv').select('v').property(select('kv').by(keys), select('kv').by(values))).mergeV(project('name').by(values('name')))"
+            })
+    void refusesADefaultForALostKeyThatIsStoredAndThenMatched(String script) throws Exception {
+        refusesAnEmptyMapThatIsMatchedComparedOrStored(script);
     }
 
     /** Runs {@code gremlin} in a transaction that is never committed. */

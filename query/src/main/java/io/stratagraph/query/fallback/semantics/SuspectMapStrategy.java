@@ -16,6 +16,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.TraversalStrategy;
 import org.apache.tinkerpop.gremlin.process.traversal.lambda.ConstantTraversal;
+import org.apache.tinkerpop.gremlin.process.traversal.lambda.ValueTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.step.Mutating;
 import org.apache.tinkerpop.gremlin.process.traversal.step.Scoping;
 import org.apache.tinkerpop.gremlin.process.traversal.step.SideEffectCapable;
@@ -25,9 +26,13 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.filter.AnyStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.IsStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.NoneStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.filter.WherePredicateStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.ElementMapStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.FormatStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.MergeEdgeStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.MergeElementStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.NoOpBarrierStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.PropertiesStep;
+import org.apache.tinkerpop.gremlin.process.traversal.step.map.PropertyMapStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.SelectOneStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.SelectStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.TraversalSideEffectStep;
@@ -40,8 +45,12 @@ public final class SuspectMapStrategy extends AbstractTraversalStrategy<Traversa
     @Override
     public void apply(Traversal.Admin<?, ?> root) {
         if (root.isRoot()) {
-            Set<Step<?, ?>> harmlessSteps = findHarmlessSteps(root);
-            Set<Step<?, ?>> discardedSteps = findDiscardedSteps(root);
+            Set<Step<?, ?>> harmlessSteps = findTrailingSteps(root);
+            Set<Step<?, ?>> discardedSteps = createStepSet();
+            if (!mayMatchStoredValue(root, harmlessSteps)) {
+                harmlessSteps.addAll(findValueSteps(root));
+                discardedSteps.addAll(findDiscardedSteps(root));
+            }
             Steps.forEachStep(root, step -> {
                 if (step instanceof SelectOneStep || step instanceof SelectStep) {
                     ignoreHarmlessMisses(step, ((Scoping) step).getScopeKeys(), !harmlessSteps.contains(step));
@@ -74,7 +83,7 @@ public final class SuspectMapStrategy extends AbstractTraversalStrategy<Traversa
 
     /** Returns the steps of each {@code sideEffect()} that passes no value to a match, neither directly nor by a side effect. */
     private static Set<Step<?, ?>> findDiscardedSteps(Traversal.Admin<?, ?> root) {
-        Set<Step<?, ?>> discardedSteps = Collections.newSetFromMap(new IdentityHashMap<>());
+        Set<Step<?, ?>> discardedSteps = createStepSet();
         Steps.forEachStep(root, step -> {
             if (step instanceof TraversalSideEffectStep<?> parent) {
                 List<Step<?, ?>> steps = listSteps(parent.getLocalChildren().getFirst());
@@ -104,29 +113,65 @@ public final class SuspectMapStrategy extends AbstractTraversalStrategy<Traversa
                         || (previous instanceof NoOpBarrierStep && followsUnlabeledSelect(previous)));
     }
 
-    /** Returns the steps whose results reach no match: those that compute a value to store, and those after the last merge. */
-    private static Set<Step<?, ?>> findHarmlessSteps(Traversal.Admin<?, ?> root) {
-        Set<Step<?, ?>> harmlessSteps = Collections.newSetFromMap(new IdentityHashMap<>());
+    private static Set<Step<?, ?>> createStepSet() {
+        return Collections.newSetFromMap(new IdentityHashMap<>());
+    }
+
+    /** Returns the steps after the last merge, whose results reach no match. */
+    private static Set<Step<?, ?>> findTrailingSteps(Traversal.Admin<?, ?> root) {
         List<Step<?, ?>> allSteps = listSteps(root);
         // A step is listed after its children, so a loop follows the merges in its body.
         int firstTrailingIndex = allSteps.size();
         boolean hasPendingMerge = false;
         for (int index = 0; index < allSteps.size(); index++) {
             Step<?, ?> step = allSteps.get(index);
-            for (Traversal.Admin<?, ?> child : listValueTraversals(step)) {
-                List<Step<?, ?>> childSteps = listSteps(child);
-                if (childSteps.stream().noneMatch(SuspectMapStrategy::mayPassValueToMatch)) {
-                    harmlessSteps.addAll(childSteps);
-                }
-            }
             hasPendingMerge |= step instanceof MergeElementStep;
             if (hasPendingMerge && step.getTraversal().isRoot()) {
                 firstTrailingIndex = index + 1;
                 hasPendingMerge = false;
             }
         }
-        harmlessSteps.addAll(allSteps.subList(firstTrailingIndex, allSteps.size()));
-        return harmlessSteps;
+        Set<Step<?, ?>> trailingSteps = createStepSet();
+        trailingSteps.addAll(allSteps.subList(firstTrailingIndex, allSteps.size()));
+        return trailingSteps;
+    }
+
+    /** Returns the steps that only compute a value to store. */
+    private static Set<Step<?, ?>> findValueSteps(Traversal.Admin<?, ?> root) {
+        Set<Step<?, ?>> valueSteps = createStepSet();
+        Steps.forEachStep(root, step -> {
+            for (Traversal.Admin<?, ?> child : listValueTraversals(step)) {
+                List<Step<?, ?>> childSteps = listSteps(child);
+                if (childSteps.stream().noneMatch(SuspectMapStrategy::mayPassValueToMatch)) {
+                    valueSteps.addAll(childSteps);
+                }
+            }
+        });
+        return valueSteps;
+    }
+
+    /** Returns whether a step whose result may reach a match reads properties, and so perhaps a value that the statement has stored. */
+    private static boolean mayMatchStoredValue(Traversal.Admin<?, ?> root, Set<Step<?, ?>> trailingSteps) {
+        Set<Step<?, ?>> valueSteps = findValueSteps(root);
+        Set<Step<?, ?>> discardedSteps = findDiscardedSteps(root);
+        return listSteps(root).stream()
+                .filter(step ->
+                        !trailingSteps.contains(step) && !valueSteps.contains(step) && !discardedSteps.contains(step))
+                .anyMatch(SuspectMapStrategy::readsProperties);
+    }
+
+    private static boolean readsProperties(Step<?, ?> step) {
+        return switch (Steps.getOriginalStep(step)) {
+            case PropertiesStep<?> _, PropertyMapStep<?, ?> _, ElementMapStep<?, ?> _, FormatStep<?> _ -> true;
+            case TraversalParent parent -> parent.getLocalChildren().stream().anyMatch(SuspectMapStrategy::selectsKey);
+            default -> false;
+        };
+    }
+
+    private static boolean selectsKey(Traversal.Admin<?, ?> modulator) {
+        return modulator instanceof MappedModulator mapped
+                ? selectsKey(mapped.getBypassTraversal())
+                : modulator instanceof ValueTraversal;
     }
 
     private static List<? extends Traversal.Admin<?, ?>> listValueTraversals(Step<?, ?> step) {
