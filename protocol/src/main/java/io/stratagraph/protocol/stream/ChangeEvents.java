@@ -7,22 +7,24 @@ import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.PropertyValue;
-import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The encoding of a change stream, and its writer. A reader finds the target of each change without decoding the change, and
+ * The encoding of a change stream, and its writers. A reader finds the target of each change without decoding the change, and
  * copies ids and values without decoding them.
  *
  * <pre>
  * event    = locked | released
- * locked   = LOCKED | transaction id | minCommitTimestamp | (target | vertex | length | change)* | 0
- * released = RELEASED | transaction id | commit timestamp, or 0 after an abort
+ * locked   = LOCKED | position | transaction id | minCommitTimestamp | (target | vertex | length | change)* | 0
+ * released = RELEASED | position | transaction id | commit timestamp, or 0 after an abort
  * target   = ROW, OUT_EDGES or IN_EDGES
  * change   = CREATE_VERTEX | label | (key | length | values)*, or DROP_VERTEX, or SET_PROPERTY | key | values, or
  *            ADD_EDGE or REMOVE_EDGE | label | neighbor | local id | is supplied | (key | value)*
  * </pre>
  *
+ * A position or timestamp is the difference to that of the previous event, at first to {@code startPosition} and {@code closedTimestamp}.
  * A label or key is 1 + its index in {@link StreamMethods.Events#names}, or 0 and a string. A change of length 0 was omitted because
  * of its size, and invalidates its target.
  */
@@ -45,6 +47,40 @@ public final class ChangeEvents {
 
     private static final int MAX_CHANGE_BYTES = 2 << 10;
 
+    /** Writes the events of one response. */
+    public static final class Writer {
+        private final ByteWriter output;
+        private long lastPosition;
+        private long lastTimestamp;
+
+        public Writer(ByteWriter output, long startPosition, long closedTimestamp) {
+            this.output = output;
+            this.lastPosition = startPosition;
+            this.lastTimestamp = closedTimestamp;
+        }
+
+        /** {@code type} is {@link #LOCKED} or {@link #RELEASED}. */
+        public void beginEvent(int type, long position, long transactionId, long timestamp) {
+            output.writeByte(type);
+            output.writeVarLong(position - lastPosition);
+            output.writeLong(transactionId);
+            output.writeSignedVarLong(timestamp - lastTimestamp);
+            lastPosition = position;
+            lastTimestamp = timestamp;
+        }
+
+        /** Appends what {@link #writeChange} has written to {@code array}. */
+        public void addChange(byte[] array, int offset, int length) {
+            output.writeRaw(array, offset, length);
+        }
+
+        public void endEvent(int type) {
+            if (type == LOCKED) {
+                output.writeByte(0);
+            }
+        }
+    }
+
     private final Function<String, byte[]> nameEncoder;
     private final ByteWriter change = new ByteWriter();
     private final ByteWriter values = new ByteWriter();
@@ -62,54 +98,51 @@ public final class ChangeEvents {
         return token < 0x80 ? token << Byte.SIZE : (((token & 0x7F) | 0x80) << Byte.SIZE) | (token >>> 7);
     }
 
-    public static void writeReleased(ByteWriter writer, long transactionId, long commitTimestamp) {
-        writer.writeByte(RELEASED);
-        writer.writeLong(transactionId);
-        writer.writeLong(commitTimestamp);
-    }
-
-    /** Appends a locked event, with only the targets unless {@code includesChanges}. */
-    public void writeLocked(
-            ByteWriter writer,
-            long transactionId,
-            long minCommitTimestamp,
-            List<Mutation> mutations,
-            boolean includesChanges) {
-        writer.writeByte(LOCKED);
-        writer.writeLong(transactionId);
-        writer.writeLong(minCommitTimestamp);
-        for (Mutation mutation : mutations) {
-            if (tryWriteTarget(writer, mutation)) {
-                change.truncate(0);
-                if (includesChanges) {
-                    encodeChange(mutation);
-                }
-                writeField(writer, change, change.getSize() <= MAX_CHANGE_BYTES ? change.getSize() : 0);
-            }
+    /** Returns the {@link InterestSet} key of the row or list that {@code mutation} changes, or {@link InterestSet#NO_KEY}. */
+    public static long computeKey(Mutation mutation) {
+        ElementId vertex = findVertex(mutation);
+        if (vertex == null) {
+            return InterestSet.NO_KEY;
         }
-        writer.writeByte(0);
-    }
-
-    /** Returns false if {@code mutation} changes no row and no list. */
-    private static boolean tryWriteTarget(ByteWriter writer, Mutation mutation) {
+        int tag = InterestSet.computeTag(getTarget(mutation), vertex.getHash());
         return switch (mutation) {
             case Mutation.AddEdge add ->
-                writeTarget(writer, getTarget(add.half()), add.edge().key().getVertex(add.half()));
-            case Mutation.SetProperty write -> writeTarget(writer, ROW, write.vertex());
-            case Mutation.CreateVertex create ->
-                writeTarget(writer, ROW, create.vertex().id());
-            case Mutation.DropVertex drop -> writeTarget(writer, ROW, drop.vertex());
+                InterestSet.computeListKey(tag, add.edge().key().label());
             case Mutation.RemoveEdge removal ->
-                writeTarget(
-                        writer, getTarget(removal.half()), removal.edge().key().getVertex(removal.half()));
-            case Mutation.PutClaim _, Mutation.RemoveClaim _, Mutation.MarkVertex _ -> false;
+                InterestSet.computeListKey(tag, removal.edge().key().label());
+            default -> InterestSet.computeRowKey(tag);
         };
     }
 
-    private static boolean writeTarget(ByteWriter writer, int target, ElementId vertex) {
-        writer.writeByte(target);
-        vertex.writeTo(writer);
-        return true;
+    /** Appends the target of {@code mutation}, which must have a key, and its change if {@code includesChange}. */
+    public void writeChange(ByteWriter writer, Mutation mutation, boolean includesChange) {
+        writer.writeByte(getTarget(mutation));
+        Objects.requireNonNull(findVertex(mutation)).writeTo(writer);
+        change.truncate(0);
+        if (includesChange) {
+            encodeChange(mutation);
+        }
+        writeField(writer, change, change.getSize() <= MAX_CHANGE_BYTES ? change.getSize() : 0);
+    }
+
+    private static int getTarget(Mutation mutation) {
+        return switch (mutation) {
+            case Mutation.AddEdge add -> getTarget(add.half());
+            case Mutation.RemoveEdge removal -> getTarget(removal.half());
+            default -> ROW;
+        };
+    }
+
+    /** Returns null if {@code mutation} changes no row and no list. */
+    private static @Nullable ElementId findVertex(Mutation mutation) {
+        return switch (mutation) {
+            case Mutation.AddEdge add -> add.edge().key().getVertex(add.half());
+            case Mutation.SetProperty write -> write.vertex();
+            case Mutation.CreateVertex create -> create.vertex().id();
+            case Mutation.DropVertex drop -> drop.vertex();
+            case Mutation.RemoveEdge removal -> removal.edge().key().getVertex(removal.half());
+            case Mutation.PutClaim _, Mutation.RemoveClaim _, Mutation.MarkVertex _ -> null;
+        };
     }
 
     private void encodeChange(Mutation mutation) {

@@ -1,6 +1,7 @@
 package io.stratagraph.protocol.stream;
 
 import io.stratagraph.model.SlotRange;
+import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.runtime.RpcMethod;
 import io.stratagraph.runtime.work.WorkClass;
@@ -19,18 +20,39 @@ public final class StreamMethods {
 
     private StreamMethods() {}
 
-    /** Asks for the events after {@code cursors}. {@code readerId} is random, and distinguishes the processes that follow a stream. */
-    public record SyncRequest(long readerId, long epoch, long timestamp, List<Cursor> cursors) {}
+    /**
+     * Asks for the events after {@code cursors}.
+     *
+     * @param readerId is random, and distinguishes the processes that follow a stream
+     * @param sequenceNumber increases with each request of the reader
+     */
+    public record SyncRequest(long readerId, long sequenceNumber, long epoch, long timestamp, List<Cursor> cursors) {}
 
     /**
      * How far a reader has applied one stream.
      *
-     * @param position a byte offset in the stream, between two events
+     * @param position an offset in the leader's log, between two events
      * @param isPipelined whether earlier calls are open, so that the events which they return need not be repeated
      * @param nameCount the size of the last {@link Events#names}
+     * @param interest applies before the response is selected, unless the leader has applied that of a later request
      */
     public record Cursor(
-            int partition, SlotRange slots, long streamId, long position, boolean isPipelined, int nameCount) {}
+            int partition,
+            SlotRange slots,
+            long streamId,
+            long position,
+            boolean isPipelined,
+            int nameCount,
+            @Nullable InterestUpdate interest) {}
+
+    /**
+     * Changes which events a reader receives.
+     *
+     * @param indexBits the logarithm of the size of its {@link InterestSet}
+     * @param words the new values of some words, by {@link InterestSet#writeWord}
+     * @param tests the reader also receives every write of a value that passes one of these, without its outcome
+     */
+    public record InterestUpdate(int indexBits, byte[] words, List<PropertyFilter> tests) {}
 
     /** Has one result for each cursor, in their order. */
     public record SyncResponse(List<Result> results) {}
@@ -42,11 +64,12 @@ public final class StreamMethods {
     public record NotLeader(@Nullable String leaderHint) implements Result {}
 
     /**
-     * The stream from {@code startPosition} to its current end.
+     * The events of interest from {@code startPosition} to the current {@code endPosition}.
      *
+     * @param streamId names the leader's log and its state for this reader
      * @param isRestart whether the cursor cannot be continued. The reader must then discard what it derived from the stream
      * @param events encoded by {@link ChangeEvents}
-     * @param closedTimestamp every write that commits at or below it, under any leader, was locked before the end of {@code events}
+     * @param closedTimestamp every write that commits at or below it, under any leader, was locked before {@code endPosition}
      * @param oldestLockTimestamp the lowest {@code minCommitTimestamp} of a write that holds locks, or {@link Long#MAX_VALUE}
      * @param newestLockTimestamp at least the highest one
      * @param names the partition's labels and keys that have a token, from 1; null if the reader has them
@@ -56,6 +79,7 @@ public final class StreamMethods {
             long streamId,
             boolean isRestart,
             long startPosition,
+            long endPosition,
             byte[] events,
             long closedTimestamp,
             long oldestLockTimestamp,

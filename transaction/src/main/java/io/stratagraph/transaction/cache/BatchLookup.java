@@ -3,6 +3,7 @@ package io.stratagraph.transaction.cache;
 import io.stratagraph.model.IdList;
 import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.Slots;
+import io.stratagraph.protocol.stream.InterestSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,7 +98,7 @@ final class BatchLookup {
     private void enqueueKey(int keyIndex, long hash, PartitionCache partition) {
         keyIndexes[keyCount] = keyIndex;
         partitions[keyCount] = partition;
-        probe.setKey(keyCount, partition.table, EntryTable.computeTag(lookup.target, hash));
+        probe.setKey(keyCount, partition.table, InterestSet.computeTag(lookup.target, hash));
         if (++keyCount == keyIndexes.length) {
             finishKeys();
         }
@@ -132,23 +133,25 @@ final class BatchLookup {
         if (!CacheEntry.servesSnapshot(PackedEntry.getTimestamp(segment, entry), query.timestamp)) {
             return Outcome.UNUSABLE;
         }
-        if (PackedEntry.getCredit(segment, entry) <= EntryTable.RENEWED_CREDIT) {
-            PackedEntry.setCredit(segment, entry, EntryTable.MAX_CREDIT);
-        }
+        PackedEntry.recordHit(segment, entry);
         int start = PackedEntry.getValueOffset(segment, entry);
-        return lookup.evaluateValue(
-                partition, segment, start, start + PackedEntry.getValueLength(segment, entry), index);
+        int end = start + PackedEntry.getValueLength(segment, entry);
+        lookup.recordHit(segment, start, end);
+        return lookup.evaluateValue(partition, segment, start, end, index);
     }
 
     private Outcome readOpenEntry(PartitionCache partition, OpenEntry entry, int index) {
         CacheEntry state = entry.state;
-        if (entry.credit <= EntryTable.RENEWED_CREDIT) {
-            entry.credit = EntryTable.MAX_CREDIT;
-        }
         if (!CacheEntry.servesSnapshot(state.baseTimestamp(), query.timestamp)
                 || state.hasBlockingChange(query.timestamp, lookup)) {
             return Outcome.UNUSABLE;
         }
+        int credit = entry.credit;
+        if (Credits.hasRoom(credit)) {
+            entry.credit = credit + Credits.HIT_GAIN;
+        }
+        byte[] newest = state.getValue(Long.MAX_VALUE);
+        lookup.recordHit(newest, 0, newest.length);
         byte[] value = state.getValue(query.timestamp);
         return lookup.evaluateValue(partition, value, 0, value.length, index);
     }

@@ -10,7 +10,7 @@ import java.util.function.Predicate;
  * has a label that the entry lacks, lies past the end of a truncated list, or has an excluded scope. No committed change is at or below
  * {@code baseTimestamp}.
  *
- * @param baseTimestamp {@link #FILLING} or {@link #OVERSIZED} unless the entry is ready
+ * @param baseTimestamp {@link #FILLING} or {@link #DECLINED} unless the entry is ready
  * @param base a {@link CachedRow} or {@link CachedLists}. While the entry is filling, it has the labels of the fill without edges
  * @param changes first the committed ones in the order of their versions, and then the others in the order of their locks
  * @param values the value after each committed change. Snapshots trail the commits, so a reader would otherwise apply them again
@@ -19,8 +19,8 @@ record CacheEntry(long baseTimestamp, byte[] base, Change[] changes, byte[][] va
     /** The entry collects changes until its base has been read. */
     static final long FILLING = Long.MAX_VALUE;
 
-    /** The entry keeps a value that is too large from being read again and again. */
-    static final long OVERSIZED = Long.MAX_VALUE - 1;
+    /** The entry keeps a value that is too large, or changes too often, from being filled again and again. */
+    static final long DECLINED = Long.MAX_VALUE - 1;
 
     private static final Change[] NO_CHANGES = new Change[0];
     private static final byte[][] NO_VALUES = new byte[0][];
@@ -35,7 +35,7 @@ record CacheEntry(long baseTimestamp, byte[] base, Change[] changes, byte[][] va
     }
 
     boolean isReady() {
-        return baseTimestamp < OVERSIZED;
+        return baseTimestamp < DECLINED;
     }
 
     boolean isPackable() {
@@ -69,6 +69,10 @@ record CacheEntry(long baseTimestamp, byte[] base, Change[] changes, byte[][] va
     /** Returns the highest commit timestamp of a change, or 0. */
     long findLastCommit() {
         return values.length == 0 ? 0 : changes[values.length - 1].timestamp();
+    }
+
+    boolean hasPendingChange(long transactionId) {
+        return Arrays.stream(changes).anyMatch(change -> isPendingChange(change, transactionId));
     }
 
     boolean isExcluded(int scope) {

@@ -27,14 +27,14 @@ import org.jspecify.annotations.Nullable;
  * Adds the entries that lanes have missed. No request waits for it.
  *
  * <ol>
- *   <li>An empty entry starts to collect the changes that the stream delivers from then on.
+ *   <li>An empty entry is registered with the leader, and then collects the changes that the stream delivers.
  *   <li>The fill waits until the leader has released all earlier locks, of which the entry knows nothing.
  *   <li>It reads the base at a new timestamp, which is therefore above the commits of those writes.
  * </ol>
  */
 final class CacheFiller {
     /** Bounds the reads that a cold or thrashing cache adds to those of the requests. */
-    private static final int MAX_OPEN_FILL_COUNT = 4_096;
+    private static final int MAX_OPEN_FILL_COUNT = 8_192;
 
     /** The limit while reads queue on storage. It still admits the hottest keys soon, whose hits end that queue. */
     private static final int MAX_BUSY_FILL_COUNT = 256;
@@ -100,11 +100,11 @@ final class CacheFiller {
         List<Fill> startable = new ArrayList<>();
         List<Fill> remaining = new ArrayList<>();
         for (Fill fill : waitingFills) {
-            if (!fill.updater().equals(fill.subscription().findUpdater())
-                    || runtime.getLoop().getNanos() - fill.deadlineNanos() > 0) {
+            if (!fill.registration().isValid() || runtime.getLoop().getNanos() - fill.deadlineNanos() > 0) {
                 cancelFill(fill);
             } else {
-                (fill.subscription().hasReleasedLocks(fill.lockTimestamp()) ? startable : remaining).add(fill);
+                fill.entry().isCollecting = fill.registration().pollAcknowledgement();
+                (fill.registration().isComplete() ? startable : remaining).add(fill);
             }
         }
         waitingFills = remaining;
@@ -182,19 +182,19 @@ final class CacheFiller {
         if (entry.isOpen()) {
             long deadlineNanos = runtime.getLoop().getNanos() + TIMEOUT_NANOS;
             openFillCount++;
-            waitingFills.add(new Fill(
-                    entry, vertex, lists, subscription, updater, subscription.getNewestLockTimestamp(), deadlineNanos));
+            entry.isCollecting = false;
+            waitingFills.add(new Fill(entry, vertex, lists, new Registration(subscription, updater), deadlineNanos));
         }
     }
 
     private void startReads(List<Fill> fills, long timestamp) {
         Map<BatchKey, List<Fill>> batches = new LinkedHashMap<>();
         for (Fill fill : fills) {
-            if (fill.updater().cache.epoch != view.getEpoch(timestamp)) {
+            if (fill.getUpdater().cache.epoch != view.getEpoch(timestamp)) {
                 cancelFill(fill);
                 continue;
             }
-            BatchKey key = new BatchKey(fill.updater(), fill.lists());
+            BatchKey key = new BatchKey(fill.getUpdater(), fill.lists());
             List<Fill> batch = batches.computeIfAbsent(key, _ -> new ArrayList<>());
             batch.add(fill);
             if (batch.size() == MAX_BATCH_SIZE) {
@@ -214,7 +214,7 @@ final class CacheFiller {
         Futures.callSafely(() -> {
                     Snapshot snapshot = new Snapshot(view, batcher, timestamp, context, new ReadCounters());
                     FillReader reader =
-                            new FillReader(snapshot, fills.getFirst().updater(), options);
+                            new FillReader(snapshot, fills.getFirst().getUpdater(), options);
                     return lists.isEmpty() ? reader.readRows(ids) : reader.readLists(ids, lists);
                 })
                 .whenComplete((bases, error) -> {
@@ -226,9 +226,9 @@ final class CacheFiller {
     private void finishFills(List<Fill> fills, long timestamp, List<Optional<byte[]>> bases) {
         for (int index = 0; index < fills.size(); index++) {
             Fill fill = fills.get(index);
-            if (index < bases.size() && !fill.updater().cache.names.isFull()) {
+            if (index < bases.size() && !fill.getUpdater().cache.names.isFull()) {
                 openFillCount--;
-                fill.updater()
+                fill.getUpdater()
                         .finishFill(fill.entry(), timestamp, bases.get(index).orElse(null));
             } else {
                 cancelFill(fill);
@@ -238,6 +238,6 @@ final class CacheFiller {
 
     private void cancelFill(Fill fill) {
         openFillCount--;
-        fill.updater().cancelFill(fill.entry());
+        fill.getUpdater().cancelFill(fill.entry());
     }
 }

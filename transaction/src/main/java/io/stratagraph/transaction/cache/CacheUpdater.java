@@ -35,11 +35,18 @@ final class CacheUpdater {
     /** An entry with an exclusion is removed after this time, since the scope may have become quiet or been erased. */
     private static final long EXCLUSION_LENGTH = Timestamps.fromMillis(10_000);
 
+    /** An entry with a declined row or list is removed after this time, since that may have become quiet. */
+    private static final long DECLINE_LENGTH = Timestamps.fromMillis(60_000);
+
+    private static final long PURGE_PERIOD = Timestamps.fromMillis(1_000);
+
     /** Every segment is rewritten within about this time, so that erased values leave memory. */
     private static final long COMPACTION_PERIOD = Timestamps.fromMillis(600_000);
 
     /** An entry that has a committed change, or an exclusion, at {@code timestamp}. */
     private record ChangedEntry(OpenEntry entry, long timestamp) {}
+
+    private record DeclinedTag(int tag, long timestamp) {}
 
     /** The entries that one pending transaction changes. */
     private record PendingEntries(OpenEntry entry, @Nullable PendingEntries next) {}
@@ -47,6 +54,7 @@ final class CacheUpdater {
     final PartitionCache cache;
     final StreamMethods.ListLayout layout;
     final FilterUpdater filters;
+    final InterestTracker interest;
     private final EntryTable table;
     private final CacheOptions options;
     private final ChangeDecoder decoder;
@@ -58,7 +66,9 @@ final class CacheUpdater {
 
     private final Queue<ChangedEntry> changedEntries = new ArrayDeque<>();
     private final Queue<ChangedEntry> excludedEntries = new ArrayDeque<>();
+    private final Queue<DeclinedTag> declinedTags = new ArrayDeque<>();
     private long lastCompactionTimestamp;
+    private long lastPurgeTimestamp;
     private long stableTimestamp = Long.MAX_VALUE;
 
     /** The updaters of one loop share {@code batch}. */
@@ -69,6 +79,7 @@ final class CacheUpdater {
         this.options = options;
         this.decoder = new ChangeDecoder(cache.names, layout.orders());
         this.filters = new FilterUpdater(cache, decoder);
+        this.interest = new InterestTracker(cache);
         this.batch = batch;
         this.retention = Timestamps.fromNanos(options.retention().toNanos());
     }
@@ -97,9 +108,10 @@ final class CacheUpdater {
         return token;
     }
 
-    /** Applies {@code events} from {@code offset} on. */
-    void applyEvents(byte[] events, int offset) {
-        ByteReader reader = new ByteReader(events, offset, events.length - offset);
+    /** Applies the events of {@code response} from {@code position} on. */
+    void applyEvents(StreamMethods.Events response, long position) {
+        byte[] events = response.events();
+        ByteReader reader = batch.openEvents(response, position);
         for (int count = batch.readItems(reader); count > 0; count = batch.readItems(reader)) {
             // No entry appears while events are applied, so a key without a location needs no second look.
             TableProbe probe = batch.locateEntries(table, count);
@@ -127,6 +139,7 @@ final class CacheUpdater {
     OpenEntry beginFill(int target, byte[] encodedId, byte[] emptyLists) {
         OpenEntry entry = EntryTable.createEntry(target, encodedId, CacheEntry.ofValue(CacheEntry.FILLING, emptyLists));
         table.putEntry(entry, entry.state);
+        table.markTagChanged(entry.tag);
         return entry;
     }
 
@@ -141,7 +154,7 @@ final class CacheUpdater {
             return;
         }
         if (base == null || base.length > getMaxBytes(entry)) {
-            putEntry(entry, CacheEntry.ofValue(CacheEntry.OVERSIZED, Fields.EMPTY));
+            declineEntry(entry, CacheEntry.ofValue(CacheEntry.DECLINED, Fields.EMPTY));
             return;
         }
         putAndScheduleMerge(
@@ -175,10 +188,27 @@ final class CacheUpdater {
         while (!excludedEntries.isEmpty() && excludedEntries.element().timestamp <= horizon - EXCLUSION_LENGTH) {
             cancelFill(excludedEntries.remove().entry);
         }
+        while (!declinedTags.isEmpty() && declinedTags.element().timestamp <= horizon - DECLINE_LENGTH) {
+            table.removeEntry(declinedTags.remove().tag);
+        }
+        if (horizon - lastPurgeTimestamp > PURGE_PERIOD) {
+            lastPurgeTimestamp = horizon;
+            pendingEntries.long2ObjectEntrySet().removeIf(links -> !isAwaited(links.getLongKey(), links.getValue()));
+        }
         if (horizon - lastCompactionTimestamp > COMPACTION_PERIOD / (table.getSegmentCount() + 1)) {
             lastCompactionTimestamp = horizon;
             table.compactOldestSegment();
         }
+    }
+
+    /** The stream may omit the release of a transaction whose entries have been removed. */
+    private static boolean isAwaited(long transactionId, @Nullable PendingEntries links) {
+        for (PendingEntries link = links; link != null; link = link.next) {
+            if (link.entry.isOpen() && link.entry.state.hasPendingChange(transactionId)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void rankLabels() {
@@ -192,27 +222,53 @@ final class CacheUpdater {
     }
 
     private void addChange(byte[] events, int index, int tag) {
-        if (batch.targets[index] != ChangeEvents.ROW
-                && batch.changeLengths[index] > 0
-                && table.lacksList(tag, decoder.readLabel(batch.openChange(events, index)))) {
-            return;
-        }
-        OpenEntry entry =
-                table.findEntry(batch.targets[index], tag, events, batch.idOffsets[index], batch.idLengths[index]);
-        if (entry == null || entry.state.baseTimestamp() == CacheEntry.OVERSIZED) {
+        StoredValue value = table.findValue(tag);
+        if (value == null || value.isDeclined) {
             return;
         }
         if (batch.changeLengths[index] == 0) {
-            table.removeEntry(entry.tag);
+            table.removeEntry(tag);
+            return;
+        }
+        boolean isRow = batch.targets[index] == ChangeEvents.ROW;
+        int list = isRow ? Fields.NOT_FOUND : value.findList(decoder.readLabel(batch.openChange(events, index)));
+        if (!isRow && (list == Fields.NOT_FOUND || CachedLists.isDeclined(value.array, list))) {
             return;
         }
         Change change = decoder.decodeChange(
                 batch.transactionIds[index], batch.timestamps[index], batch.openChange(events, index));
         if (cache.names.isFull()) {
-            table.removeEntry(entry.tag);
-        } else if (!entry.state.isExcluded(change.scope()) && !isIgnored(entry.state.base(), change)) {
+            table.removeEntry(tag);
+            return;
+        }
+        boolean hasCredit = isRow || CachedLists.tryChargeChange(value.array, list);
+        if (hasCredit && !isRow && value.isPacked && CachedLists.ignoresChange(value.array, list, change)) {
+            return;
+        }
+        OpenEntry entry =
+                table.findEntry(batch.targets[index], tag, events, batch.idOffsets[index], batch.idLengths[index]);
+        if (entry == null || !entry.isCollecting) {
+            return;
+        }
+        CacheEntry state = entry.state;
+        if (isRow && state.isReady() && --entry.credit <= 0) {
+            entry.credit = Credits.INITIAL;
+            declineEntry(entry, CacheEntry.ofValue(CacheEntry.DECLINED, Fields.EMPTY));
+        } else if (!hasCredit) {
+            byte[] base = CachedLists.declineList(state.base(), change.scope());
+            declineEntry(
+                    entry,
+                    state.withBase(state.baseTimestamp(), base, other -> other.scope() == change.scope(), options));
+        } else if (!state.isExcluded(change.scope()) && (value.isPacked || !isIgnored(state.base(), change))) {
             recordChange(entry, change);
         }
+    }
+
+    /** Ends the changes of the row or list that {@code state} lacks. */
+    private void declineEntry(OpenEntry entry, CacheEntry state) {
+        putEntry(entry, state);
+        table.markTagChanged(entry.tag);
+        declinedTags.add(new DeclinedTag(entry.tag, cache.getClosedTimestamp()));
     }
 
     void setStableTimestamp(long timestamp) {

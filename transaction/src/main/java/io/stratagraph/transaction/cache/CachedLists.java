@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The packed form of the edges of one vertex and direction: one of {@link Fields} for each cached label, called a <b>list</b>.
  *
  * <pre>
- * list = nothing if the label has no edge, or flags | sort type | order key | edge count | {@link CachedEdge}*
+ * list = nothing if the label has no edge, or credit | flags | sort type | order key | edge count | {@link CachedEdge}*
  * </pre>
  *
  * <p>Invariants: every cached edge exists, and a list that is not truncated has all. The edges are the first in the order of the leader's
@@ -25,8 +25,11 @@ final class CachedLists {
     /** No further read would make the list longer. */
     private static final int FINAL = 2;
 
+    /** See {@link #isDeclined}. Such a list is truncated and final, and has no edge. */
+    private static final int DECLINED = 4;
+
     /** The flags above these hold the {@link ListLength}. */
-    private static final int LENGTH_SHIFT = 2;
+    private static final int LENGTH_SHIFT = 3;
 
     /** A list exceeds its length by up to this fraction, so that few insertions scan it for its end. */
     private static final int SLACK_DIVISOR = 16;
@@ -36,7 +39,8 @@ final class CachedLists {
 
     private static final int NO_VALUE = -1;
 
-    private static final int FLAGS_OFFSET = Fields.HEADER_BYTES;
+    private static final int CREDIT_OFFSET = Fields.HEADER_BYTES;
+    private static final int FLAGS_OFFSET = CREDIT_OFFSET + 1;
     private static final int SORT_TYPE_OFFSET = FLAGS_OFFSET + 1;
     private static final int ORDER_KEY_OFFSET = SORT_TYPE_OFFSET + 1;
     private static final int COUNT_OFFSET = ORDER_KEY_OFFSET + Short.BYTES;
@@ -67,7 +71,8 @@ final class CachedLists {
         }
         int flags = (shape.length().ordinal() << LENGTH_SHIFT)
                 | (prefix.isTruncated ? TRUNCATED : 0)
-                | (prefix.edges == null ? FINAL : 0);
+                | (prefix.edges == null ? FINAL | DECLINED : 0);
+        writer.writeByte(Credits.INITIAL);
         writer.writeInt(orderKey);
         Fields.writeShort(writer, 0);
         int count = 0;
@@ -111,6 +116,37 @@ final class CachedLists {
         return (getFlags(array, list) & TRUNCATED) != 0;
     }
 
+    /** Returns whether the list serves no query and needs no change, but keeps its label from being filled again. */
+    static boolean isDeclined(byte[] array, int list) {
+        return (getFlags(array, list) & DECLINED) != 0;
+    }
+
+    /** Returns a copy of {@code lists} in which that of {@code label} {@link #isDeclined}. */
+    static byte[] declineList(byte[] lists, int label) {
+        int list = Fields.findField(lists, 0, lists.length, label);
+        byte[] declined = new byte[EDGES_OFFSET];
+        Fields.setShort(declined, 0, label);
+        declined[FLAGS_OFFSET] = TRUNCATED | FINAL | DECLINED;
+        declined[SORT_TYPE_OFFSET] = (byte) UNSORTED;
+        setExtent(declined, 0, EDGES_OFFSET, 0);
+        return Fields.replaceRange(lists, list, Fields.getEnd(lists, list), declined);
+    }
+
+    /** Adds to the {@link Credits} of the list, which must not be empty. */
+    static void recordHit(byte[] array, int list) {
+        Credits.addHit(array, list + CREDIT_OFFSET);
+    }
+
+    /** Takes the cost of a change from the {@link Credits} of the list. Returns false if it has none left. */
+    static boolean tryChargeChange(byte[] array, int list) {
+        if (isEmpty(array, list)) {
+            return true;
+        }
+        int credit = array[list + CREDIT_OFFSET];
+        array[list + CREDIT_OFFSET] = (byte) Math.max(0, credit - 1);
+        return credit > 0;
+    }
+
     static ListLength getLength(byte[] array, int list) {
         return ListLength.fromOrdinal(getFlags(array, list) >>> LENGTH_SHIFT);
     }
@@ -130,10 +166,14 @@ final class CachedLists {
     /** Returns whether {@code change} can affect neither {@code lists} nor any value that {@link #applyChange} derives from them. */
     static boolean ignoresChange(byte[] lists, Change change) {
         int list = Fields.findField(lists, 0, lists.length, change.scope());
-        if (list == Fields.NOT_FOUND || !isTruncated(lists, list)) {
-            return list == Fields.NOT_FOUND;
-        }
-        return computeSortType(lists, list, change) == lists[list + SORT_TYPE_OFFSET] && isPastEnd(lists, list, change);
+        return list == Fields.NOT_FOUND || ignoresChange(lists, list, change);
+    }
+
+    /** Like the other overload, for the {@code list} that has the label of {@code change}. */
+    static boolean ignoresChange(byte[] array, int list, Change change) {
+        return isTruncated(array, list)
+                && computeSortType(array, list, change) == array[list + SORT_TYPE_OFFSET]
+                && isPastEnd(array, list, change);
     }
 
     /** The newest edge of a sorted list is the first, so most changes of a long one take a single comparison. */
@@ -200,8 +240,9 @@ final class CachedLists {
 
     private static byte[] addHeader(byte[] lists, int list, int orderKey) {
         byte[] array = Fields.replaceRange(
-                lists, list + FLAGS_OFFSET, list + FLAGS_OFFSET, new byte[EDGES_OFFSET - FLAGS_OFFSET]);
-        Fields.setShort(array, list + Short.BYTES, EDGES_OFFSET - FLAGS_OFFSET);
+                lists, list + CREDIT_OFFSET, list + CREDIT_OFFSET, new byte[EDGES_OFFSET - CREDIT_OFFSET]);
+        array[list + CREDIT_OFFSET] = Credits.INITIAL;
+        Fields.setShort(array, list + Short.BYTES, EDGES_OFFSET - CREDIT_OFFSET);
         array[list + SORT_TYPE_OFFSET] = NO_VALUE;
         Fields.setShort(array, list + ORDER_KEY_OFFSET, orderKey);
         return array;

@@ -10,6 +10,10 @@ import java.lang.invoke.VarHandle;
 final class EntryIndex {
     static final int NO_LOCATION = 0;
 
+    interface LocationFunction {
+        long apply(int tag, int location);
+    }
+
     private static final VarHandle WORD = MethodHandles.arrayElementVarHandle(long[].class);
 
     /** Each is 0, or a tag above its location. */
@@ -63,6 +67,26 @@ final class EntryIndex {
         }
         WORD.setRelease(array, gap, 0L);
         return previous;
+    }
+
+    int getCount() {
+        return count;
+    }
+
+    /** Returns the bitwise or of {@code function} over the tags and locations from the unsigned {@code firstTag} through {@code lastTag}. */
+    long combineRange(int firstTag, int lastTag, LocationFunction function) {
+        long[] array = words;
+        long result = 0;
+        int index = getHome(array, firstTag);
+        for (int remaining = getHome(array, lastTag) - index;
+                remaining > 0 || array[index] != 0;
+                remaining--, index = getNext(array, index)) {
+            int tag = getTag(array[index]);
+            if (array[index] != 0 && Integer.compareUnsigned(tag - firstTag, lastTag - firstTag) <= 0) {
+                result |= function.apply(tag, (int) array[index]);
+            }
+        }
+        return result;
     }
 
     long getByteCount() {

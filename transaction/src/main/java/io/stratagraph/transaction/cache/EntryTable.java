@@ -3,6 +3,7 @@ package io.stratagraph.transaction.cache;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.protocol.stream.ChangeEvents;
+import io.stratagraph.protocol.stream.InterestSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -18,16 +19,10 @@ import org.jspecify.annotations.Nullable;
  * an open entry. Two keys with the same tag evict each other.
  */
 final class EntryTable {
-    /**
-     * A hit restores the <b>credit</b> of an entry to this. Opening the entry costs 1 and a pass of eviction half of it, and an entry
-     * without credit is removed. So one that is written but never read stops costing updates.
-     */
-    static final int MAX_CREDIT = 64;
+    interface ValueFunction {
+        long apply(int tag, StoredValue value);
+    }
 
-    /** A hit restores only a credit up to this, so that it rarely writes. */
-    static final int RENEWED_CREDIT = MAX_CREDIT * 3 / 4;
-
-    private static final int EVICTION_COST = MAX_CREDIT / 2;
     private static final int OPEN_ENTRY_BYTES = 160;
     private static final int CHANGE_BYTES = 96;
 
@@ -46,6 +41,7 @@ final class EntryTable {
     private final EntryLog log;
     private final IntArrayList freeIndexes = new IntArrayList();
     private volatile @Nullable OpenEntry[] openEntries = new OpenEntry[0];
+    private IntArrayList changedTags = new IntArrayList();
     private long packedBytes;
     private long openBytes;
     private long reservedBytes;
@@ -53,11 +49,6 @@ final class EntryTable {
     EntryTable(long capacityBytes, ReadSections sections) {
         this.log = new EntryLog(sections);
         this.capacityBytes = Math.min(capacityBytes, EntryLog.MAX_CAPACITY_BYTES);
-    }
-
-    /** The high bits of a hash are the slot, which varies little within a partition. */
-    static int computeTag(int target, long idHash) {
-        return (int) idHash + target * 0x9E3779B9;
     }
 
     /** Thread-safe. */
@@ -99,23 +90,40 @@ final class EntryTable {
         return findEntry(target, computeTag(target, encodedId), encodedId, 0, encodedId.length);
     }
 
-    /** Returns true only if {@code tag} has no entry with a list for {@code label}. It copies nothing, unlike {@link #findEntry}. */
-    boolean lacksList(int tag, int label) {
+    /** Returns the newest value of {@code tag}, or null. It copies nothing, unlike {@link #findEntry}. */
+    @Nullable
+    StoredValue findValue(int tag) {
         int location = findLocation(tag);
-        if (location <= 0) {
-            return false;
-        }
-        byte[] segment = Objects.requireNonNull(log.peekSegment(location));
-        int entry = EntryLog.getOffset(location);
-        int start = PackedEntry.getValueOffset(segment, entry);
-        return PackedEntry.getTarget(segment, entry) == ChangeEvents.ROW
-                || Fields.findField(segment, start, start + PackedEntry.getValueLength(segment, entry), label)
-                        == Fields.NOT_FOUND;
+        return location == EntryIndex.NO_LOCATION ? null : viewValue(location);
+    }
+
+    /** Returns the bitwise or of {@code function} over the entries from the unsigned {@code firstTag} through {@code lastTag}. */
+    long combineEntries(int firstTag, int lastTag, ValueFunction function) {
+        return index.combineRange(firstTag, lastTag, (tag, location) -> function.apply(tag, viewValue(location)));
+    }
+
+    int getEntryCount() {
+        return index.getCount();
+    }
+
+    /** Records that the entry of {@code tag} has gained or lost a key. */
+    void markTagChanged(int tag) {
+        changedTags.add(tag);
+    }
+
+    boolean hasChangedTags() {
+        return !changedTags.isEmpty();
+    }
+
+    IntArrayList takeChangedTags() {
+        IntArrayList tags = changedTags;
+        changedTags = new IntArrayList();
+        return tags;
     }
 
     /** Returns an entry that {@link #putEntry} adds. */
     static OpenEntry createEntry(int target, byte[] encodedId, CacheEntry state) {
-        return new OpenEntry(target, computeTag(target, encodedId), encodedId, state, EVICTION_COST);
+        return new OpenEntry(target, computeTag(target, encodedId), encodedId, state, Credits.INITIAL);
     }
 
     /** Makes {@code entry} that of its tag, with {@code state}, or else leaves the tag absent. Packs it if {@code state} permits. */
@@ -125,8 +133,7 @@ final class EntryTable {
             return;
         }
         int byteCount = OPEN_ENTRY_BYTES + state.countValueBytes() + state.changes().length * CHANGE_BYTES;
-        if (openBytes + byteCount - entry.chargedBytes > capacityBytes / 4
-                || (!entry.isOpen() && --entry.credit <= 0)) {
+        if (openBytes + byteCount - entry.chargedBytes > capacityBytes / 4) {
             removeEntry(entry.tag);
             return;
         }
@@ -142,6 +149,7 @@ final class EntryTable {
 
     void removeEntry(int tag) {
         releaseLocation(index.removeLocation(tag));
+        markTagChanged(tag);
     }
 
     /** Rewrites the oldest segment, so that the replaced and removed entries in it leave memory. */
@@ -180,7 +188,28 @@ final class EntryTable {
     }
 
     private static int computeTag(int target, byte[] encodedId) {
-        return computeTag(target, ElementId.readHash(new ByteReader(encodedId)));
+        return InterestSet.computeTag(target, ElementId.readHash(new ByteReader(encodedId)));
+    }
+
+    private StoredValue viewValue(int location) {
+        StoredValue value = new StoredValue();
+        value.isPacked = location > 0;
+        if (location < 0) {
+            OpenEntry entry = Objects.requireNonNull(findOpenEntry(location));
+            value.array = entry.state.getValue(Long.MAX_VALUE);
+            value.start = 0;
+            value.end = value.array.length;
+            value.isRow = entry.target == ChangeEvents.ROW;
+            value.isDeclined = false;
+            return value;
+        }
+        int entry = EntryLog.getOffset(location);
+        value.array = Objects.requireNonNull(log.peekSegment(location));
+        value.start = PackedEntry.getValueOffset(value.array, entry);
+        value.end = value.start + PackedEntry.getValueLength(value.array, entry);
+        value.isRow = PackedEntry.getTarget(value.array, entry) == ChangeEvents.ROW;
+        value.isDeclined = PackedEntry.getTimestamp(value.array, entry) == CacheEntry.DECLINED;
+        return value;
     }
 
     private OpenEntry unpackEntry(int tag, int location) {
@@ -208,7 +237,7 @@ final class EntryTable {
             cleanOldestSegment(0);
         }
         for (int count = 0; getAllocatedBytes() > capacityBytes && log.getSegmentCount() > 0; count++) {
-            cleanOldestSegment(count >= MAX_COPIED_SEGMENT_COUNT ? MAX_CREDIT : isFull() ? EVICTION_COST : 0);
+            cleanOldestSegment(count >= MAX_COPIED_SEGMENT_COUNT ? Credits.MAX : isFull() ? Credits.EVICTION_COST : 0);
         }
     }
 

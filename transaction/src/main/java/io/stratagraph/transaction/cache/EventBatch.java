@@ -4,6 +4,8 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.MalformedDataException;
 import io.stratagraph.protocol.stream.ChangeEvents;
+import io.stratagraph.protocol.stream.InterestSet;
+import io.stratagraph.protocol.stream.StreamMethods;
 
 /**
  * Splits {@link ChangeEvents} into <b>items</b>, each a change or a release, a limited number at a time and without allocating. With
@@ -27,11 +29,21 @@ final class EventBatch {
     final int[] changeOffsets = new int[MAX_ITEM_COUNT];
     final int[] changeLengths = new int[MAX_ITEM_COUNT];
 
-    /** The event that the last batch has not finished, if {@code isInLockedEvent}. */
+    /** The last event, which the last batch has not finished if {@code isInLockedEvent}. */
     private long transactionId;
 
     private long timestamp;
+    private long position;
     private boolean isInLockedEvent;
+    private long firstPosition;
+
+    /** Returns the reader of {@code response} for {@link #readItems}, which skips the events before {@code fromPosition}. */
+    ByteReader openEvents(StreamMethods.Events response, long fromPosition) {
+        timestamp = response.closedTimestamp();
+        position = response.startPosition();
+        firstPosition = fromPosition;
+        return new ByteReader(response.events());
+    }
 
     /** Reads the next items of {@code reader}, and returns their count. The calls for one reader must continue until that is 0. */
     int readItems(ByteReader reader) {
@@ -42,15 +54,16 @@ final class EventBatch {
                 isInLockedEvent = tag != 0;
                 if (isInLockedEvent) {
                     readChange(reader, count);
-                    setItem(count++, tag);
+                    count = addItem(count, tag);
                 }
                 continue;
             }
+            position += reader.readVarLong();
             transactionId = reader.readLong();
-            timestamp = reader.readLong();
+            timestamp += reader.readSignedVarLong();
             isInLockedEvent = tag == ChangeEvents.LOCKED;
             if (tag == ChangeEvents.RELEASED) {
-                setItem(count++, NO_TARGET);
+                count = addItem(count, NO_TARGET);
             } else if (!isInLockedEvent) {
                 throw new MalformedDataException("Unknown tag=%d of a change event".formatted(tag));
             }
@@ -62,7 +75,7 @@ final class EventBatch {
     TableProbe locateEntries(EntryTable table, int count) {
         TableProbe probe = new TableProbe(count);
         for (int index = 0; index < count; index++) {
-            int tag = EntryTable.computeTag(targets[index], idHashes[index]);
+            int tag = InterestSet.computeTag(targets[index], idHashes[index]);
             probe.setKey(index, targets[index] == NO_TARGET ? null : table, tag);
         }
         probe.locateKeys(count);
@@ -81,9 +94,11 @@ final class EventBatch {
         changeOffsets[index] = reader.skip(changeLengths[index]);
     }
 
-    private void setItem(int index, int target) {
+    /** Returns the new count of items. */
+    private int addItem(int index, int target) {
         targets[index] = target;
         transactionIds[index] = transactionId;
         timestamps[index] = timestamp;
+        return position < firstPosition ? index : index + 1;
     }
 }

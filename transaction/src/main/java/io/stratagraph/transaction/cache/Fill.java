@@ -8,16 +8,12 @@ import java.util.List;
  * The read of the base of one entry, which collects its changes meanwhile.
  *
  * @param lists empty for a row
- * @param lockTimestamp the {@link Subscription#getNewestLockTimestamp} when the entry was created
  */
-record Fill(
-        OpenEntry entry,
-        ElementId vertex,
-        List<ListShape> lists,
-        Subscription subscription,
-        CacheUpdater updater,
-        long lockTimestamp,
-        long deadlineNanos) {
+record Fill(OpenEntry entry, ElementId vertex, List<ListShape> lists, Registration registration, long deadlineNanos) {
     /** One list of an entry; {@code label} is a token. */
     record ListShape(Direction direction, int label, ListLength length) {}
+
+    CacheUpdater getUpdater() {
+        return registration.updater;
+    }
 }

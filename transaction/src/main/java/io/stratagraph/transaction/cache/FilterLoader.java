@@ -34,7 +34,7 @@ final class FilterLoader {
         final MatchSet set;
         final Subscription subscription;
         final CacheUpdater updater;
-        final long lockTimestamp;
+        final Registration registration;
         byte @Nullable [] cursor;
         boolean isReading;
         long examinedCount;
@@ -45,7 +45,7 @@ final class FilterLoader {
             this.set = updater.filters.addSet(demand.filter);
             this.subscription = subscription;
             this.updater = updater;
-            this.lockTimestamp = subscription.getNewestLockTimestamp();
+            this.registration = new Registration(subscription, updater);
         }
     }
 
@@ -86,13 +86,13 @@ final class FilterLoader {
             }
         }
         scans.removeIf(scan -> scan.set.isScanned()
-                || !scan.updater.equals(scan.subscription.findUpdater())
+                || !scan.registration.isValid()
                 || !scan.set.equals(scan.updater.cache.findMatchSet(scan.set.filter)));
         for (PartitionScan scan : List.copyOf(scans)) {
             if (!scan.isReading
+                    && scan.registration.isComplete()
                     && scan.demand.scanCredit > 0
-                    && !scan.subscription.isFailing
-                    && scan.subscription.hasReleasedLocks(scan.lockTimestamp)) {
+                    && !scan.subscription.isFailing) {
                 scan.demand.scanCredit--;
                 scan.isReading = true;
                 view.getUnpublishedSnapshotTimestamp()

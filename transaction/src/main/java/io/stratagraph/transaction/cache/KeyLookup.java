@@ -45,6 +45,9 @@ abstract sealed class KeyLookup implements Predicate<Change> permits RowLookup, 
     /** Sets the result at {@code index} to what storage would return for the value from {@code start} to {@code end}, if that suffices. */
     abstract Outcome evaluateValue(PartitionCache partition, byte[] array, int start, int end, int index);
 
+    /** Adds a hit to the credits within the newest value of an entry. */
+    void recordHit(byte[] array, int start, int end) {}
+
     /** Sets the result at {@code index} to that of a vertex that does not match. */
     final void rejectVertex(int index) {
         if (results instanceof VertexMatches matches) {

@@ -98,6 +98,15 @@ final class ListLookup extends KeyLookup {
     }
 
     @Override
+    void recordHit(byte[] array, int start, int end) {
+        for (int list = start; list < end; list = Fields.getEnd(array, list)) {
+            if (!CachedLists.isEmpty(array, list) && NameTable.containsToken(labels, Fields.getToken(array, list))) {
+                CachedLists.recordHit(array, list);
+            }
+        }
+    }
+
+    @Override
     public boolean test(Change change) {
         return NameTable.containsToken(labels, change.scope())
                 && (change.isExclusion()

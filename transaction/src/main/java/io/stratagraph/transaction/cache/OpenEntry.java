@@ -9,13 +9,16 @@ final class OpenEntry {
     final byte[] encodedId;
     volatile CacheEntry state;
 
-    /** See {@link EntryTable#MAX_CREDIT}. Lanes renew it without synchronization, and a lost update only changes what is evicted. */
+    /** See {@link Credits}. */
     int credit;
 
     /** The index among the table's open entries, or {@link #CLOSED} once the entry has been packed or removed. */
     int index = CLOSED;
 
     int chargedBytes;
+
+    /** False until the leader knows of a new entry. The stream might otherwise deliver a lock without its release. */
+    boolean isCollecting = true;
 
     OpenEntry(int target, int tag, byte[] encodedId, CacheEntry state, int credit) {
         this.target = target;

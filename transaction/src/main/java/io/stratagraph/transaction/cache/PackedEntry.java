@@ -2,12 +2,13 @@ package io.stratagraph.transaction.cache;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.protocol.stream.InterestSet;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
- * The form of an entry without unmerged changes, in an {@link EntryLog}. Only its credit and its dead flag ever change.
+ * The form of an entry without unmerged changes, in an {@link EntryLog}. Only its credits and its dead flag ever change.
  *
  * <pre>
  * entry = target, with the flags | credit | id length | value length | timestamp | vertex id | value | padding
@@ -52,7 +53,7 @@ final class PackedEntry {
 
     static int computeTag(byte[] segment, int entry) {
         ByteReader id = new ByteReader(segment, getIdOffset(entry), getIdLength(segment, entry));
-        return EntryTable.computeTag(getTarget(segment, entry), ElementId.readHash(id));
+        return InterestSet.computeTag(getTarget(segment, entry), ElementId.readHash(id));
     }
 
     static boolean isDead(byte[] segment, int entry) {
@@ -69,6 +70,10 @@ final class PackedEntry {
 
     static void setCredit(byte[] segment, int entry, int credit) {
         segment[entry + CREDIT_OFFSET] = (byte) credit;
+    }
+
+    static void recordHit(byte[] segment, int entry) {
+        Credits.addHit(segment, entry + CREDIT_OFFSET);
     }
 
     static long getTimestamp(byte[] segment, int entry) {

@@ -57,6 +57,7 @@ final class StreamClient {
 
     private volatile NameTable names = new NameTable();
     private long epoch = Long.MIN_VALUE;
+    private long requestCount;
 
     /** The highest requested timestamp of {@code epoch}, or 0 before the first. */
     private volatile long timestamp;
@@ -221,15 +222,18 @@ final class StreamClient {
         if (members.isEmpty()) {
             return;
         }
+        List<Subscription.Call> calls = new ArrayList<>(members.size());
         List<StreamMethods.Cursor> cursors = new ArrayList<>(members.size());
         for (Subscription member : members) {
             member.isQueued = false;
             member.requestedTimestamp = timestamp;
             member.lastSendNanos = loop.getNanos();
-            cursors.add(member.beginCall());
+            calls.add(member.beginCall(timestamp));
+            cursors.add(calls.getLast().cursor());
         }
         metrics.syncs.increment();
-        StreamMethods.SyncRequest request = new StreamMethods.SyncRequest(readerId, epoch, timestamp, cursors);
+        StreamMethods.SyncRequest request =
+                new StreamMethods.SyncRequest(readerId, ++requestCount, epoch, timestamp, cursors);
         runtime.getRpc()
                 .call(address, StreamMethods.SYNC, request, CALL_TIMEOUT_NANOS)
                 .whenComplete((response, error) -> {
@@ -237,7 +241,7 @@ final class StreamClient {
                         for (int index = 0; index < members.size(); index++) {
                             StreamMethods.Result result =
                                     error == null ? response.results().get(index) : new StreamMethods.NotLeader(null);
-                            acceptResult(members.get(index), cursors.get(index), request.timestamp(), nodeName, result);
+                            acceptResult(members.get(index), calls.get(index), nodeName, result);
                         }
                     } catch (RuntimeException e) {
                         // The future would swallow it, and the entries may lack a part of the events.
@@ -249,11 +253,7 @@ final class StreamClient {
     }
 
     private void acceptResult(
-            Subscription subscription,
-            StreamMethods.Cursor cursor,
-            long syncTimestamp,
-            String nodeName,
-            StreamMethods.Result result) {
+            Subscription subscription, Subscription.Call call, String nodeName, StreamMethods.Result result) {
         if (!isCurrent(subscription)) {
             return;
         }
@@ -261,11 +261,11 @@ final class StreamClient {
         subscription.isFailing = result instanceof StreamMethods.NotLeader;
         switch (result) {
             case StreamMethods.NotLeader notLeader -> {
-                subscription.failCall(syncTimestamp);
+                subscription.failCall(call);
                 router.reportFailure(subscription.partition, nodeName, notLeader.leaderHint());
             }
             case StreamMethods.Events events -> {
-                subscription.acceptEvents(cursor, syncTimestamp, events);
+                subscription.acceptEvents(call, events);
                 subscription.lastSuccessNanos = loop.getNanos();
                 router.reportSuccess(subscription.partition, nodeName);
                 metrics.streamBytes.increment(events.events().length);

@@ -8,6 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The position of a front server in the change stream of one partition, within one recovery epoch. Performs no I/O. */
 final class Subscription {
+    /** One partition's share of a sync. {@code tracker} is null unless {@code cursor} has an update from it. */
+    record Call(
+            StreamMethods.Cursor cursor,
+            long timestamp,
+            @Nullable InterestTracker tracker) {}
+
     final int partition;
     final SlotRange slots;
     private final Function<StreamMethods.ListLayout, CacheUpdater> updaterFactory;
@@ -65,17 +71,22 @@ final class Subscription {
     }
 
     /** Starts a call, which {@link #acceptEvents} or {@link #failCall} ends. */
-    StreamMethods.Cursor beginCall() {
+    Call beginCall(long timestamp) {
         boolean isPipelined = openCallCount++ > 0 && !hasLostEvents;
         hasLostEvents = false;
         int nameCount = updater == null ? 0 : updater.getNameCount();
-        return new StreamMethods.Cursor(partition, slots, streamId, position, isPipelined, nameCount);
+        InterestTracker tracker = updater == null ? null : updater.interest;
+        StreamMethods.InterestUpdate update = tracker == null ? null : tracker.beginUpdate();
+        return new Call(
+                new StreamMethods.Cursor(partition, slots, streamId, position, isPipelined, nameCount, update),
+                timestamp,
+                update == null ? null : tracker);
     }
 
-    /** Ends the call that sent {@code cursor} and {@code timestamp}. Responses may arrive in any order. */
-    void acceptEvents(StreamMethods.Cursor cursor, long timestamp, StreamMethods.Events response) {
+    /** Responses may arrive in any order. */
+    void acceptEvents(Call call, StreamMethods.Events response) {
         if (response.isRestart()
-                && cursor.streamId() == streamId
+                && call.cursor.streamId() == streamId
                 && (streamId != response.streamId() || position < response.startPosition())) {
             discardCache();
             updater = updaterFactory.apply(Objects.requireNonNull(response.layout()));
@@ -83,28 +94,34 @@ final class Subscription {
             position = response.startPosition();
         }
         if (updater == null || response.streamId() != streamId || response.startPosition() > position) {
-            failCall(timestamp);
+            failCall(call);
             return;
         }
-        openCallCount--;
         if (response.names() != null && response.names().size() > updater.getNameCount()) {
             updater.setNames(response.names());
         }
-        long endPosition = response.startPosition() + response.events().length;
-        if (endPosition >= position) {
-            updater.applyEvents(response.events(), (int) (position - response.startPosition()));
-            position = endPosition;
+        if (response.endPosition() >= position) {
+            updater.applyEvents(response, position);
+            position = response.endPosition();
             oldestLockTimestamp = response.oldestLockTimestamp();
             newestLockTimestamp = response.newestLockTimestamp();
         }
-        updater.cache.finishSync(timestamp, response.closedTimestamp());
+        updater.cache.finishSync(call.timestamp, response.closedTimestamp());
+        endCall(call, true);
     }
 
-    void failCall(long timestamp) {
-        openCallCount--;
+    void failCall(Call call) {
         hasLostEvents = true;
         if (updater != null) {
-            updater.cache.finishSync(timestamp, 0);
+            updater.cache.finishSync(call.timestamp, 0);
+        }
+        endCall(call, false);
+    }
+
+    private void endCall(Call call, boolean isApplied) {
+        openCallCount--;
+        if (call.tracker != null) {
+            call.tracker.finishUpdate(isApplied);
         }
     }
 

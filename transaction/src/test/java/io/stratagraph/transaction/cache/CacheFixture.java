@@ -77,15 +77,22 @@ final class CacheFixture {
     }
 
     void lock(long transactionId, long minCommitTimestamp, Mutation... mutations) {
-        ByteWriter events = new ByteWriter();
-        encoder.writeLocked(events, transactionId, minCommitTimestamp, List.of(mutations), true);
-        updater.applyEvents(events.toByteArray(), 0);
+        applyEvent(ChangeEvents.LOCKED, transactionId, minCommitTimestamp, mutations);
     }
 
     void release(long transactionId, long commitTimestamp) {
+        applyEvent(ChangeEvents.RELEASED, transactionId, commitTimestamp);
+    }
+
+    private void applyEvent(int type, long transactionId, long timestamp, Mutation... mutations) {
         ByteWriter events = new ByteWriter();
-        ChangeEvents.writeReleased(events, transactionId, commitTimestamp);
-        updater.applyEvents(events.toByteArray(), 0);
+        ChangeEvents.Writer writer = new ChangeEvents.Writer(events, 0, 0);
+        writer.beginEvent(type, 0, transactionId, timestamp);
+        for (Mutation mutation : mutations) {
+            encoder.writeChange(events, mutation, true);
+        }
+        writer.endEvent(type);
+        updater.applyEvents(new StreamMethods.Events(1, false, 0, 1, events.toByteArray(), 0, 0, 0, null, null), 0);
     }
 
     void close(long timestamp) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.Timestamps;
+import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
@@ -18,6 +19,7 @@ import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.protocol.stream.InterestSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,7 +76,11 @@ class CacheUpdaterTest {
     @Test
     void keepsServingARowWithOneConstantlyWrittenProperty() {
         fillRow(VERTEX);
-        LongStream.rangeClosed(1, 500).forEach(id -> fixture.lock(id, 11, setValue("hot", id)));
+        fixture.close(11);
+        for (long id = 1; id <= 500; id++) {
+            fixture.lock(id, 11, setValue("hot", id));
+            assertThat(readValue(11)).isEqualTo(0L);
+        }
         LongStream.rangeClosed(1, 500).forEach(id -> fixture.release(id, 11));
         fixture.lock(501, 12, setValue(KEY, 1L));
         fixture.release(501, 12);
@@ -176,15 +182,46 @@ class CacheUpdaterTest {
     }
 
     @Test
-    void stopsUpdatingAnEntryThatIsNeverRead() {
+    void declinesARowThatIsNeverReadForAMinute() {
         fillRow(VERTEX);
-        for (long timestamp = 11; timestamp < 11 + EntryTable.MAX_CREDIT; timestamp++) {
-            fixture.lock(timestamp, timestamp, setValue(KEY, timestamp));
-            fixture.release(timestamp, timestamp);
-            fixture.mergeThrough(timestamp);
+        for (long timestamp = 11; timestamp < 11 + Credits.INITIAL; timestamp++) {
+            commit(timestamp, setValue(KEY, timestamp));
         }
 
+        assertThat(fixture.cache.table.getEntryBytes()).isLessThanOrEqualTo(PackedEntry.computeSize(3, 0));
+        assertThat(lookUpRow(VERTEX, fixture.cache.getClosedTimestamp())).isEqualTo(Outcome.UNUSABLE);
+        fixture.mergeThrough(Timestamps.fromMillis(61_000));
         assertThat(fixture.cache.table.getEntryBytes()).isZero();
+    }
+
+    @Test
+    void declinesOnlyTheListThatChangesFarMoreOftenThanItIsRead() {
+        OpenEntry entry = fixture.beginListFill(VERTEX, UNORDERED_LABEL);
+        ByteWriter lists = new ByteWriter();
+        List.of(UNORDERED_LABEL, LABEL)
+                .forEach(label -> CachedLists.writeEmptyList(lists, fixture.updater.internLabel(label)));
+        fixture.updater.finishFill(entry, 10, lists.toByteArray());
+        for (long timestamp = 11; timestamp < 1_000; timestamp++) {
+            EdgeKey key = new EdgeKey(VERTEX, LABEL, ElementId.of(1), ElementId.of(timestamp), false);
+            commit(
+                    timestamp,
+                    addEdge(timestamp),
+                    new Mutation.AddEdge(Direction.OUT, new EdgeRecord(key, Map.of(KEY, timestamp))));
+            if (timestamp % Credits.HIT_GAIN == 0) {
+                assertThat(fixture.lookUpEdges(VERTEX, selectFirstEdges(1), timestamp)
+                                .value())
+                        .containsExactly(createEdge(11));
+            }
+        }
+
+        AdjacencyQuery unread = AdjacencyQuery.of(Direction.OUT, List.of(LABEL), 1, AdjacencyQuery.Output.EDGES);
+        assertThat(fixture.lookUpEdges(VERTEX, unread, 999).outcome()).isEqualTo(Outcome.UNUSABLE);
+        InterestSet leaderSet = new InterestSet();
+        leaderSet.applyUpdate(fixture.updater.interest.beginUpdate(), Long.MAX_VALUE);
+        assertThat(leaderSet.mayContain(InterestSet.computeListKey(entry.tag, UNORDERED_LABEL)))
+                .isTrue();
+        assertThat(leaderSet.mayContain(InterestSet.computeListKey(entry.tag, LABEL)))
+                .isFalse();
     }
 
     @Test
@@ -304,6 +341,12 @@ class CacheUpdaterTest {
 
     private static Mutation setValue(String key, Object value) {
         return new Mutation.SetProperty(VERTEX, key, List.of(PropertyValue.of(value)));
+    }
+
+    private void commit(long timestamp, Mutation... mutations) {
+        fixture.lock(timestamp, timestamp, mutations);
+        fixture.release(timestamp, timestamp);
+        fixture.mergeThrough(timestamp);
     }
 
     private void fillRow(ElementId id) {

@@ -1,5 +1,6 @@
 package io.stratagraph.storage.partition.leader;
 
+import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.protocol.stream.ChangeEvents;
 import io.stratagraph.protocol.stream.StreamMethods;
 import io.stratagraph.protocol.transaction.TransactionStatus;
@@ -14,17 +15,19 @@ import org.jspecify.annotations.Nullable;
  * has synced recently, and no write waits for one.
  *
  * <p>A locked event is appended in the step that chooses the transaction's {@code minCommitTimestamp}. A sync is admitted like a
- * read, so its response has every write that can commit at or below its closed timestamp.
+ * read, so its response has every write of interest that can commit at or below its closed timestamp.
  */
 public final class ChangeStream {
-    /** An event is kept for one to two periods, and the log for two periods after the last sync. */
+    /** An event is kept for one to two periods, and a reader for two periods after its last sync. */
     private static final long ROTATION_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    private static final int MAX_INITIAL_RESPONSE_BYTES = 512;
+
+    private record Stream(StreamLog log, StreamReaders readers, StreamMethods.ListLayout layout) {}
+
     private final LeaderTerm term;
-    private @Nullable StreamLog log;
-    private StreamMethods.@Nullable ListLayout layout;
+    private @Nullable Stream stream;
     private long lastRotationNanos;
-    private long lastSyncNanos;
 
     ChangeStream(LeaderTerm term) {
         this.term = term;
@@ -36,58 +39,62 @@ public final class ChangeStream {
                 || !term.state.getOwnedSlots().equals(cursor.slots())) {
             return new StreamMethods.NotLeader(term.getLeaderHint());
         }
-        lastSyncNanos = term.getNanos();
         NameDictionary names = term.state.getGraph().getNames();
         StreamMethods.ListLayout currentLayout = new StreamMethods.ListLayout(
                 term.state.getSchema().edgeOrders(), term.state.getGraph().listMigratingLabels());
-        if (log == null || !currentLayout.equals(layout)) {
-            long streamId = term.context.loop().getRandom().nextLong(StreamMethods.NO_STREAM + 1, Long.MAX_VALUE);
-            log = new StreamLog(streamId, new ChangeEvents(names::encode));
-            layout = currentLayout;
-            lastRotationNanos = lastSyncNanos;
+        if (stream == null || !currentLayout.equals(stream.layout)) {
+            stream = new Stream(
+                    new StreamLog(new ChangeEvents(names::encode)),
+                    new StreamReaders(term.context.loop().getRandom()),
+                    currentLayout);
+            lastRotationNanos = term.getNanos();
         }
         term.clock.admitRead(request.timestamp());
-        long position = log.findStartPosition(request.readerId(), cursor);
-        boolean isRestart = position == StreamLog.NO_POSITION;
-        long startPosition = isRestart ? log.getEndPosition() : position;
+        StreamReaders.Reader reader = stream.readers.acceptCursor(request, cursor, term.getNanos());
+        long endPosition = stream.log.getEndPosition();
+        long position = reader.advancePosition(cursor, endPosition);
+        boolean isRestart = cursor.streamId() != reader.streamId || !stream.log.holdsPosition(cursor.position());
+        long startPosition = isRestart ? endPosition : position;
+        long closedTimestamp = term.clock.getClosedTimestamp();
+        ByteWriter events = new ByteWriter(Math.clamp(endPosition - startPosition, 0, MAX_INITIAL_RESPONSE_BYTES));
+        stream.log.selectEvents(
+                startPosition, reader.interest, new ChangeEvents.Writer(events, startPosition, closedTimestamp));
         return new StreamMethods.Events(
-                log.id,
+                reader.streamId,
                 isRestart,
                 startPosition,
-                log.copyEvents(startPosition),
-                term.clock.getClosedTimestamp(),
+                endPosition,
+                events.toByteArray(),
+                closedTimestamp,
                 term.locks.getOldestWriteTimestamp(),
                 term.locks.getNewestTimestamp(),
                 isRestart || names.getSize() != cursor.nameCount() ? names.listNames() : null,
-                isRestart ? layout : null);
+                isRestart ? currentLayout : null);
     }
 
     void onLocked(PreparedTransaction transaction) {
-        if (log != null && !transaction.getMutations().isEmpty()) {
-            log.appendLocked(
+        if (stream != null && !transaction.getMutations().isEmpty()) {
+            stream.log.appendLocked(
                     transaction.getId(),
                     transaction.getMinCommitTimestamp(),
                     transaction.getMutations(),
-                    transaction.getRecord().getByteCount());
+                    transaction.getRecord().getByteCount(),
+                    stream.readers::passesTest);
         }
     }
 
     /** A decision to commit is final, so readers learn it before it is applied. */
     void onCommitDecided(PendingTransaction transaction) {
-        if (log != null && !transaction.prepared.getMutations().isEmpty()) {
-            log.appendReleased(transaction.prepared.getId(), transaction.getCommitTimestamp());
-        }
+        appendReleased(transaction.prepared, transaction.getCommitTimestamp());
     }
 
     /** Requires that the outcome of {@code transaction} was just applied. */
     void onUnlocked(PendingTransaction transaction) {
-        if (log != null
-                && !transaction.isCommitted()
-                && !transaction.prepared.getMutations().isEmpty()) {
+        if (stream != null && !transaction.isCommitted()) {
             TransactionStatus status =
                     term.state.findStatus(transaction.prepared.getRecord().key());
-            log.appendReleased(
-                    transaction.prepared.getId(),
+            appendReleased(
+                    transaction.prepared,
                     status instanceof TransactionStatus.Committed committed
                             ? committed.commitTimestamp()
                             : ChangeEvents.ABORTED);
@@ -96,12 +103,22 @@ public final class ChangeStream {
 
     /** Discards old events, which may hold erased values, and the whole log once it has no reader. */
     void trimLog() {
+        if (stream == null) {
+            return;
+        }
         long nowNanos = term.getNanos();
-        if (nowNanos - lastSyncNanos > 2 * ROTATION_PERIOD_NANOS) {
-            log = null;
-        } else if (log != null && nowNanos - lastRotationNanos >= ROTATION_PERIOD_NANOS) {
+        stream.readers.removeReadersSilentSince(nowNanos - 2 * ROTATION_PERIOD_NANOS);
+        if (stream.readers.isEmpty()) {
+            stream = null;
+        } else if (nowNanos - lastRotationNanos >= ROTATION_PERIOD_NANOS) {
             lastRotationNanos = nowNanos;
-            log.rotateSegments();
+            stream.log.rotateSegments();
+        }
+    }
+
+    private void appendReleased(PreparedTransaction transaction, long commitTimestamp) {
+        if (stream != null && !transaction.getMutations().isEmpty()) {
+            stream.log.appendReleased(transaction.getId(), commitTimestamp, transaction.getMutations());
         }
     }
 }
