@@ -7,13 +7,19 @@ import io.stratagraph.model.Timestamps;
  *
  * <p>Invariant: {@code initial reservation < issued timestamp <= applied reservation}. A later leader applies the whole
  * log first and therefore starts above everything issued here. The clock only sets the pace: a timestamp is ahead of
- * it only after a floor or a burst of grants, and then advances by the least step until the clock has caught up.
+ * it only after a floor or a burst of grants.
  */
 final class TimestampOracle {
     /** The result of {@link #issueTimestamp} when the reservation must be extended first. */
     static final long EXHAUSTED = 0;
 
     private static final long RESERVATION_LENGTH = Timestamps.fromMillis(3_000);
+
+    /**
+     * Each new leader of a partition brings a floor up to 1 s ahead. Timestamps then lose 1 ns in this many, until the clock has caught up.
+     * If they stood still instead, the stable timestamp could not trail them, and every read would wait for pending writes.
+     */
+    private static final int SLEW_DIVISOR = 4;
 
     /** The last issued timestamp, or where issuing starts; a multiple of {@link Timestamps#ISSUE_STEP}. */
     private long position;
@@ -27,6 +33,9 @@ final class TimestampOracle {
     /** The time since the term began; a clock that steps back adds nothing. */
     private long elapsedNanos;
 
+    /** How far floors have put timestamps ahead of the clock; at least 0. */
+    private long offsetNanos;
+
     TimestampOracle(long reservedTimestamp, long nowNanos) {
         position = reservedTimestamp;
         startPosition = reservedTimestamp;
@@ -35,10 +44,15 @@ final class TimestampOracle {
 
     /** Returns a timestamp above {@code floor} and all earlier ones, or {@link #EXHAUSTED}. */
     long issueTimestamp(long floor, long reservedTimestamp, long nowNanos) {
-        elapsedNanos += Math.max(0, nowNanos - lastClockNanos);
+        long stepNanos = Math.max(0, nowNanos - lastClockNanos);
         lastClockNanos = nowNanos;
+        elapsedNanos += stepNanos;
+        offsetNanos = Math.max(0, offsetNanos - stepNanos / SLEW_DIVISOR);
+        if (floor > position) {
+            offsetNanos = Math.max(offsetNanos, Timestamps.toNanos(floor - startPosition) - elapsedNanos);
+        }
         long minPosition = Math.max(position, Timestamps.roundDown(floor)) + Timestamps.ISSUE_STEP;
-        position = Math.max(minPosition, startPosition + Timestamps.fromNanos(elapsedNanos));
+        position = Math.max(minPosition, startPosition + Timestamps.fromNanos(elapsedNanos + offsetNanos));
         return position <= reservedTimestamp ? position : EXHAUSTED;
     }
 

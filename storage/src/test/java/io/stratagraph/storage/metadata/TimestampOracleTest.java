@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stratagraph.model.Timestamps;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -26,12 +27,17 @@ class TimestampOracleTest {
     }
 
     @Example
-    void returnsToTheClockAfterAFloor() {
+    void keepsAdvancingAfterAFloorAndReturnsToTheClock() {
         TimestampOracle oracle = new TimestampOracle(0, 0);
         oracle.issueTimestamp(Timestamps.fromMillis(1_000), Long.MAX_VALUE, 0);
 
-        assertThat(oracle.issueTimestamp(0, Long.MAX_VALUE, TimeUnit.SECONDS.toNanos(2)))
-                .isEqualTo(Timestamps.fromMillis(2_000));
+        assertThat(LongStream.of(100, 2_000, 4_000, 5_000)
+                        .map(millis -> oracle.issueTimestamp(0, Long.MAX_VALUE, TimeUnit.MILLISECONDS.toNanos(millis))))
+                .containsExactly(
+                        Timestamps.fromMillis(1_075),
+                        Timestamps.fromMillis(2_500),
+                        Timestamps.fromMillis(4_000),
+                        Timestamps.fromMillis(5_000));
     }
 
     @Property(seed = "1", tries = 20)
