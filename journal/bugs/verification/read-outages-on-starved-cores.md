@@ -27,6 +27,8 @@ In the two trials of the fourth row in which both clusters had the outage, they 
   The nodes went from three threads to one in both runs, but only one node added threads again. No run had TLS, or a load that is known to activate ticks.
 - Stable timestamps, or the deactivation of a silent voter. Failover took equally long in both versions, and deactivation needs 30 s of silence.
 
-**Fix.** None in the code or the tests. CI needs cores without jobs of a higher priority.
+**Fix.** At first none: CI was to have cores of its own. But a starved production host has the same refusal. A read now waits up to 6 s longer, as the followers do, while a majority of the
+replicas responds and another is silent on an open connection. A timestamp request does the same. A dead process closes its connections, and a lost majority cannot elect, so both still fail after 1.2 s.
+The limit of 4,096 waiting reads per lane bounds the memory. `ReadRoutingTest.waitsForALeaderThatStallsRepeatedly` got both refusals without the fix.
 
-**Not done.** A read could wait as long as the followers do. That would replace the refusal by up to 6 s of waiting, and hold that many more requests in the front server's memory.
+**Rejected.** Waiting while a follower names a leader, since a follower names the old one throughout its pre-votes.

@@ -16,6 +16,9 @@ public final class PartitionRoute {
     /** How long requests wait for a partition before they are refused. An election takes about half of this. */
     public static final long MAX_OUTAGE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1_200);
 
+    /** The followers of a leader that stalls repeatedly delay their election by up to this long. */
+    static final long MAX_ELECTION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(6);
+
     /** In a longer outage, this many requests still wait, and detect its end. */
     public static final int MAX_OUTAGE_WAIT_COUNT = 16;
 
@@ -78,6 +81,7 @@ public final class PartitionRoute {
     private long firstFailureNanos;
     private long lastFailureNanos;
     private long nextTrialCallNanos;
+    private long lastStallNanos;
     private int openLeaderCallCount;
     private int readFailureCount;
     private int relayIndex;
@@ -95,6 +99,7 @@ public final class PartitionRoute {
         this.view = view;
         this.partition = partition;
         this.unavailableUntilNanos = runtime.getLoop().getNanos();
+        this.lastStallNanos = unavailableUntilNanos - MAX_OUTAGE_WAIT_NANOS;
         this.lastLatencyRoundNanos = unavailableUntilNanos - LATENCY_ROUND_PERIOD_NANOS;
     }
 
@@ -268,7 +273,21 @@ public final class PartitionRoute {
 
     /** Returns whether this loop has found no leader for longer than an election takes. */
     public boolean isOutageProlonged() {
-        return failureCount > 1 && lastFailureNanos - firstFailureNanos > MAX_OUTAGE_WAIT_NANOS;
+        return failureCount > 1 && exceedsElectionTime(lastFailureNanos - firstFailureNanos);
+    }
+
+    /** Returns whether an election would have ended within the last {@code waitNanos}. A majority may first wait for a stalled leader. */
+    public boolean exceedsElectionTime(long waitNanos) {
+        if (hasStalledMinority()) {
+            lastStallNanos = getNanos();
+        }
+        return Math.min(waitNanos, getNanos() - lastStallNanos) > MAX_OUTAGE_WAIT_NANOS
+                || waitNanos > MAX_OUTAGE_WAIT_NANOS + MAX_ELECTION_DELAY_NANOS;
+    }
+
+    private boolean hasStalledMinority() {
+        return replicas.stream().anyMatch(replica -> replica.monitor.isStalled())
+                && 2 * listUnreachableNodes().size() < replicas.size();
     }
 
     /** Returns false if a new call to the leader would only add to those that wait in a prolonged outage. */

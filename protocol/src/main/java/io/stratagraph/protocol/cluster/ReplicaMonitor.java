@@ -51,6 +51,9 @@ public final class ReplicaMonitor {
     private long probeRoundTripNanos;
     private boolean isUnreachable;
 
+    /** Whether a connection has been closed or refused since the last response. */
+    private boolean isDisconnected;
+
     /** Numbers the probes and the {@link OrderedCall}s, which the replica starts in that order. */
     private long lastSentNumber;
 
@@ -93,6 +96,11 @@ public final class ReplicaMonitor {
                 && (isUnreachable || silentTickCount > PROBE_PERIOD_TICKS + probeRoundTripNanos / TICK_NANOS);
     }
 
+    /** Returns whether the replica is unreachable although its connection is open, as when its process gets no processor time. */
+    boolean isStalled() {
+        return isUnreachable && !isDisconnected;
+    }
+
     long getProbeRoundTripNanos() {
         return probeRoundTripNanos;
     }
@@ -125,6 +133,7 @@ public final class ReplicaMonitor {
 
     private void markReachable() {
         silentTickCount = 0;
+        isDisconnected = false;
         if (isUnreachable) {
             isUnreachable = false;
             LOG.info("The replica of partition={} on node={} responds again", partition, nodeName);
@@ -208,6 +217,7 @@ public final class ReplicaMonitor {
         if (isResponse(error)) {
             markReachable();
         } else if (error != null && isLinkFailure(error) && !isTimeout(error)) {
+            isDisconnected = true;
             markUnreachable(String.valueOf(error.getMessage()));
         }
     }

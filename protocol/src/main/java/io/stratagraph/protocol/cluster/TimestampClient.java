@@ -247,6 +247,9 @@ final class TimestampClient {
         int failedRoundCount;
         boolean isFinished;
 
+        /** Whether a round has reached a majority and timed out at another replica, which may be a stalled leader. */
+        boolean hasStalledMinority;
+
         Batch(long deadlineNanos) {
             this.deadlineNanos = deadlineNanos;
         }
@@ -264,6 +267,7 @@ final class TimestampClient {
         private final List<String> unreachedNames = new ArrayList<>(5);
         private final long startNanos = loop.getNanos();
         private boolean hasForwardedReply;
+        private boolean hasTimedOut;
 
         /** One element per open call. */
         private final List<String> outstandingNames = new ArrayList<>(5);
@@ -319,8 +323,13 @@ final class TimestampClient {
             if (outstandingNames.isEmpty()) {
                 retryRound();
             } else {
-                timer = loop.schedule(timeoutNanos, () -> timeoutActions.forEach(Runnable::run));
+                timer = loop.schedule(timeoutNanos, this::endWaits);
             }
+        }
+
+        private void endWaits() {
+            hasTimedOut = true;
+            timeoutActions.forEach(Runnable::run);
         }
 
         /** A repeated round takes the method that every release serves. */
@@ -499,7 +508,9 @@ final class TimestampClient {
             }
             hasLastRoundFailed = true;
             batch.failedRoundCount++;
-            if (loop.getNanos() - batch.deadlineNanos < 0) {
+            batch.hasStalledMinority |= hasTimedOut && 2 * reachedNames.size() > knownVoters.size();
+            if (loop.getNanos() - batch.deadlineNanos
+                    < (batch.hasStalledMinority ? PartitionRoute.MAX_ELECTION_DELAY_NANOS : 0)) {
                 loop.schedule(batch.backOff(MIN_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS), new Round(batch)::start);
                 return;
             }

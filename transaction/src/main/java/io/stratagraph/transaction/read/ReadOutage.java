@@ -34,7 +34,7 @@ final class ReadOutage {
 
     /** Returns whether the outage has lasted longer than an election does. */
     boolean isProlonged(long nowNanos) {
-        return isActive() && nowNanos - startNanos > PartitionRoute.MAX_OUTAGE_WAIT_NANOS;
+        return isActive() && route.exceedsElectionTime(nowNanos - startNanos);
     }
 
     /** Returns the time until the next attempt, which is negative once that is overdue. */

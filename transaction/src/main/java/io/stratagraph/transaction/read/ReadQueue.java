@@ -89,8 +89,7 @@ final class ReadQueue {
     /** Queues a part that the attempt with {@code attemptNumber} did not serve, or fails it. */
     void resend(ReadPart part, int attemptNumber, long nowNanos) {
         outage.recordFailure(attemptNumber, nowNanos);
-        if (part.measureWaitNanos(nowNanos) > PartitionRoute.MAX_OUTAGE_WAIT_NANOS
-                || !resendBudget.tryResend(nowNanos)) {
+        if (route.exceedsElectionTime(part.measureWaitNanos(nowNanos)) || !resendBudget.tryResend(nowNanos)) {
             part.fail(outage.refuseRead());
         } else {
             batcher.countResend();
@@ -169,7 +168,7 @@ final class ReadQueue {
 
     private @Nullable StratagraphException findUnsentError(ReadCall call, ReadPart part, long nowNanos) {
         if (outage.isActive()) {
-            return part.measureWaitNanos(nowNanos) > PartitionRoute.MAX_OUTAGE_WAIT_NANOS
+            return route.exceedsElectionTime(part.measureWaitNanos(nowNanos))
                     ? outage.refuseRead()
                     : findRequestError(part, nowNanos);
         }

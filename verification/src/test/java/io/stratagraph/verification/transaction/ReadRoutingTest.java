@@ -140,6 +140,30 @@ class ReadRoutingTest {
         assertThat(group.isLeader()).isFalse();
     }
 
+    /** After two stalls, the followers wait up to 6 s longer for their leader. One of the nodes also leads the metadata partition. */
+    @ParameterizedTest
+    @CsvSource({"storage1, 3", "storage2, 3", "storage3, 3", "storage1, 20", "storage2, 20", "storage3, 20"})
+    void waitsForALeaderThatStallsRepeatedly(String nodeName, int lastStallSeconds) {
+        SimulatedNode node = cluster.getNode(nodeName).getMachine();
+        for (int stallMillis : new int[] {300, 300, 1_000, 1_000}) {
+            node.pause();
+            simulation.runFor(Duration.ofMillis(stallMillis));
+            node.resume();
+            simulation.runFor(Duration.ofMillis(300));
+        }
+        node.pause();
+        simulation.schedule(Duration.ofSeconds(lastStallSeconds).toNanos(), node::resume);
+
+        List<CompletableFuture<?>> reads = new ArrayList<>();
+        for (int count = 0; count < 100; count++) {
+            reads.add(startRead(createContext(TIMEOUT), ids));
+            simulation.runFor(Duration.ofMillis(30));
+        }
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(reads).allSatisfy(read -> assertThat(read).isCompleted());
+    }
+
     @Test
     void endsAnOutageAlthoughItsOnlyCallIsLost() {
         Cancellable outage = simulation
