@@ -221,7 +221,7 @@ public final class TransactionManager {
 
     /** Like the other overload, with {@code options}. */
     public CompletableFuture<GraphTransaction> begin(Mode mode, WriteOptions options, RequestContext context) {
-        return beginAt(view.getSnapshotTimestamp(), mode, options, context);
+        return beginAt(view.getTransactionTimestamp(), mode, options, context);
     }
 
     /** Starts a write transaction of which a client may learn nothing until its commit, or {@link ClusterView#waitUntilStable}. */
@@ -486,9 +486,8 @@ public final class TransactionManager {
             if (mode == Mode.WRITE) {
                 return beginUnpublished(options, context);
             }
-            return retryCount == 0
-                    ? beginAt(view.getReadTimestamp(), mode, options, context)
-                    : begin(mode, options, context);
+            return beginAt(
+                    retryCount == 0 ? view.getReadTimestamp() : view.getSnapshotTimestamp(), mode, options, context);
         }
 
         private void runAttempt(GraphTransaction transaction) {

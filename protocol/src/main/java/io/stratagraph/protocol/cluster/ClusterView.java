@@ -268,6 +268,11 @@ public final class ClusterView implements AutoCloseable {
         return waitUntilServing(client -> client.getStableTimestamp(false), MAX_RECOVERY_POLL_COUNT);
     }
 
+    /** Like {@link #getReadTimestamp}, for a transaction that may write. It shortens the lag only as far as any write of this view does. */
+    public CompletableFuture<Long> getTransactionTimestamp() {
+        return waitUntilServing(TimestampClient::getRecentStableTimestamp, MAX_RECOVERY_POLL_COUNT);
+    }
+
     /** Like {@link #getUnpublishedSnapshotTimestamp}, for a transaction that is about to commit. */
     public CompletableFuture<Long> getWriteTimestamp() {
         return waitUntilServing(TimestampClient::getWriteTimestamp, MAX_RECOVERY_POLL_COUNT);

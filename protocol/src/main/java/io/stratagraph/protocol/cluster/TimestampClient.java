@@ -123,6 +123,12 @@ final class TimestampClient {
         return addCaller(batch.stableCallers);
     }
 
+    /** Returns a stable timestamp that trails a fresh one by no more than this view's commits hide. */
+    CompletableFuture<Long> getRecentStableTimestamp() {
+        joinBatch().hasWrite = true;
+        return getStableTimestamp(false);
+    }
+
     /** See {@link ClusterView#findProvisionalTimestamp}. A caller waits up to one send interval for its round. */
     boolean mayConfirmLatest() {
         return !hasLastRoundFailed && stable.staysBelowLatest(lastRoundNanos * 3 / 2 + rpc.getSendIntervalNanos());

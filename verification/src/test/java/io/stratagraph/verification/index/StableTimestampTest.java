@@ -7,8 +7,12 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.FeedConfig;
 import io.stratagraph.model.schema.Schema;
+import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
+import io.stratagraph.protocol.feed.FeedCursor;
+import io.stratagraph.protocol.feed.FeedMerger;
 import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.simulation.SimulatedMessage;
@@ -56,6 +60,39 @@ class StableTimestampTest {
         long published = writer.run(writer.view::getSnapshotTimestamp);
         assertThat(published).isGreaterThan(freshTimestamp);
         assertThat(reader.run(reader.view::getReadTimestamp)).isGreaterThan(published);
+    }
+
+    /** A removal by expiry begins in the same way. */
+    @Test
+    void interactiveTransactionOfABusyLaneKeepsTheLagAndRevealsNoLaterState() {
+        keepBusy(writer);
+        long freshTimestamp = writer.run(writer.view::getWriteTimestamp);
+
+        long snapshotTimestamp = writer.beginTransaction().getTimestamp();
+
+        assertThat(reader.run(reader.view::getReadTimestamp)).isBetween(snapshotTimestamp, freshTimestamp - 1);
+    }
+
+    @Test
+    void interactiveTransactionOfAnIdleLaneHasAFreshSnapshot() {
+        cluster.runForSeconds(2);
+        long freshTimestamp = reader.run(reader.view::getTimestamp);
+
+        assertThat(writer.beginTransaction().getTimestamp()).isGreaterThan(freshTimestamp);
+    }
+
+    @Test
+    void readerOfTheFeedKeepsTheLag() {
+        writer.applySchema(new SchemaSpec(List.of(), List.of()).withFeed(new FeedConfig(3600)));
+        FeedMerger merger = new FeedMerger(reader.view);
+        FeedCursor cursor = reader.run(() -> merger.findCurrentCursor(Long.MAX_VALUE / 2));
+        keepBusy(writer);
+        long freshTimestamp = writer.run(writer.view::getWriteTimestamp);
+
+        FeedMerger.Page page = reader.run(() -> merger.readPage(cursor, 1 << 20, Long.MAX_VALUE / 2));
+
+        assertThat(page.transactions()).hasSize(100);
+        assertThat(page.current().version().commitTimestamp()).isLessThan(freshTimestamp);
     }
 
     @Test
