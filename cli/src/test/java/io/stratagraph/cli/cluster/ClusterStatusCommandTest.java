@@ -13,8 +13,10 @@ class ClusterStatusCommandTest {
     void namesTheBacklogOfAnIndexNodeThatIsNotReady(String state, long indexLag, String expectedState) {
         StatusReport.Node node =
                 new StatusReport.Node("index1", "index", "host:1", "host:2", "", state, 0, 1, indexLag, null, false);
-        StatusReport.Partition metadata = new StatusReport.Partition(-1, null, List.of(), List.of(), List.of());
-        StatusReport status = new StatusReport("storage1", 3, List.of(node), metadata, List.of(), List.of(), List.of());
+        StatusReport.Partition metadata =
+                new StatusReport.Partition(-1, null, null, null, List.of(), List.of(), List.of());
+        StatusReport status = new StatusReport(
+                "storage1", 3, List.of(node), metadata, List.of(), List.of(), List.of(), List.of(), List.of());
 
         assertThat(ClusterStatusCommand.formatStatus(status)).containsPattern("host:1 +" + expectedState + " ");
     }

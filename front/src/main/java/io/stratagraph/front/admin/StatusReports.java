@@ -1,5 +1,7 @@
 package io.stratagraph.front.admin;
 
+import io.stratagraph.model.SlotTable;
+import io.stratagraph.model.SlotTable.State;
 import io.stratagraph.protocol.admin.StatusReport;
 import io.stratagraph.protocol.admin.StatusReport.Node;
 import io.stratagraph.protocol.admin.StatusReport.Partition;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the result of {@code cluster status} from the heartbeats of the nodes. */
@@ -51,23 +54,30 @@ final class StatusReports {
         if (map.isPlaced() && !map.recovery().isServing()) {
             attention.add(map.recovery().describePhase());
         }
-        List<Partition> partitions = map.listServingPartitions().stream()
-                .map(placement -> describePartition(placement, liveStatuses))
-                .toList();
+        Function<List<Integer>, List<Partition>> describePartitions = ids ->
+                ids.stream().map(id -> describePartition(map, id, liveStatuses)).toList();
         for (ShardPlacement shard : map.shards()) {
             if (shard.replicas().stream().noneMatch(liveStatuses::containsKey)) {
                 attention.add("Index shard %d has no running replica, so searches fail. Restart one of %s."
                         .formatted(shard.id(), shard.replicas()));
             }
         }
-        Partition metadata = describePartition(map.metadata(), liveStatuses);
+        Partition metadata = describePartition(map, ClusterMap.METADATA_PARTITION, liveStatuses);
         attention.addAll(new PlacementAdvice(map, liveStatuses.keySet(), configuredVoters).listNotices());
         int featureVersion = map.featureVersion().getNumber();
         if (map.isPlaced()) {
             describeUpgrade(featureVersion, nodes).ifPresent(attention::add);
         }
         return new StatusReport(
-                status.metadataLeader(), featureVersion, nodes, metadata, partitions, map.shards(), attention);
+                status.metadataLeader(),
+                featureVersion,
+                nodes,
+                metadata,
+                describePartitions.apply(map.slots().listServingPartitions()),
+                describePartitions.apply(map.slots().listPartitions(State.INCOMING)),
+                describePartitions.apply(map.slots().listPartitions(State.RETIRED)),
+                map.shards(),
+                attention);
     }
 
     private static Optional<String> describeUpgrade(int featureVersion, List<Node> nodes) {
@@ -102,6 +112,10 @@ final class StatusReports {
                             .formatted(node.name(), status.indexLag()));
         }
         status.problems().forEach(problem -> attention.add(node.name() + ": " + problem));
+        List<NodeStatus.Replica> replicas = status.replicas().stream()
+                .filter(replica -> !map.slots().hasState(replica.partition(), State.INCOMING)
+                        && !map.slots().hasState(replica.partition(), State.RETIRED))
+                .toList();
         return new Node(
                 node.name(),
                 node.role().toString(),
@@ -109,12 +123,12 @@ final class StatusReports {
                 node.adminAddress().toString(),
                 node.zone(),
                 describeState(decommission, liveStatus),
-                status.replicas().stream().filter(NodeStatus.Replica::leader).count(),
+                replicas.stream().filter(NodeStatus.Replica::leader).count(),
                 node.role() == NodeRole.INDEX && liveStatus != null
                         ? (int) map.shards().stream()
                                 .filter(shard -> shard.replicas().contains(node.name()))
                                 .count()
-                        : status.replicas().size(),
+                        : replicas.size(),
                 status.indexLag(),
                 report.heartbeat() == null || report.isDown()
                         ? null
@@ -135,7 +149,9 @@ final class StatusReports {
         return liveStatus.ready() ? "ready" : "starting";
     }
 
-    private static Partition describePartition(PartitionPlacement placement, Map<String, NodeStatus> liveStatuses) {
+    private static Partition describePartition(ClusterMap map, int id, Map<String, NodeStatus> liveStatuses) {
+        PartitionPlacement placement = map.getPlacement(id);
+        SlotTable.Entry entry = map.slots().findEntry(id);
         String leader = null;
         List<String> activeReplicas = new ArrayList<>();
 
@@ -155,6 +171,13 @@ final class StatusReports {
                 }
             }
         }
-        return new Partition(placement.id(), leader, placement.replicas(), activeReplicas, placement.retiring());
+        return new Partition(
+                id,
+                entry == null ? null : entry.slots().start(),
+                entry == null ? null : entry.slots().end() - 1,
+                leader,
+                placement.replicas(),
+                activeReplicas,
+                placement.retiring());
     }
 }

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param featureVersion the active one
  * @param partitions the serving ones, in slot order
+ * @param incomingPartitions the targets of the splits that run
+ * @param retiredPartitions the sources of finished splits, until they are deleted
  * @param attention sentences that each say what is wrong and what to do
  */
 public record StatusReport(
@@ -18,12 +20,15 @@ public record StatusReport(
         List<Node> nodes,
         Partition metadataPartition,
         List<Partition> partitions,
+        List<Partition> incomingPartitions,
+        List<Partition> retiredPartitions,
         List<ShardPlacement> shards,
         List<String> attention) {
     /**
      * One node.
      *
      * @param state {@code ready}, {@code starting}, {@code draining}, {@code down} or {@code lost}
+     * @param leaderCount like {@code replicaCount}, without incoming and retired partitions
      * @param featureVersions those that its release supports; null while it is down
      * @param canStop whether each of its partitions keeps an active majority without it, and its shards and clients a ready node
      */
@@ -40,9 +45,16 @@ public record StatusReport(
             @Nullable VersionRange featureVersions,
             boolean canStop) {}
 
-    /** One partition; {@code retiring} are the replicas that are being replaced. */
+    /**
+     * One partition.
+     *
+     * @param firstSlot like {@code lastSlot}, null for the metadata partition
+     * @param retiring the replicas that are being replaced
+     */
     public record Partition(
             int id,
+            @Nullable Integer firstSlot,
+            @Nullable Integer lastSlot,
             @Nullable String leader,
             List<String> replicas,
             List<String> activeReplicas,
