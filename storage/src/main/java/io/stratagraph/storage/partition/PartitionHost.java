@@ -108,7 +108,11 @@ public final class PartitionHost implements AutoCloseable {
                         "intent.records",
                         "Intent records retained for index replicas",
                         state -> state.getIntentLog().getEnd()
-                                - state.getIntentLog().getTrimmedPosition()));
+                                - state.getIntentLog().getTrimmedPosition()),
+                createGauge(
+                        "feed.bytes",
+                        "Encoded changes retained in the feed logs, before compression",
+                        state -> state.getFeedLog().getRetainedByteCount()));
         this.maintenanceTimer = runtime.getLoop().scheduleRepeating(MAINTENANCE_PERIOD_NANOS, this::runMaintenance);
         new PartitionServer(this, scans).registerHandlers(runtime);
         new ReadServer(this, runtime.getLoop()).registerHandlers(runtime.getRpc());
@@ -120,7 +124,7 @@ public final class PartitionHost implements AutoCloseable {
         view.addListener(this::applyMap);
     }
 
-    /** Makes this loop responsible for {@code partitions} too, until the process ends. {@code loopCacheBytes} is equal in all calls. */
+    /** Makes this loop responsible for {@code partitions} too, until the process ends. {@code loopCacheBytes} is final once it has one. */
     public void addPartitions(Collection<Integer> partitions, long loopCacheBytes) {
         cacheBytes = loopCacheBytes;
         if (ownedPartitions.addAll(partitions) && context.view().isReady()) {

@@ -4,6 +4,7 @@ import io.stratagraph.model.Version;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.protocol.feed.FeedEpochEnd;
+import io.stratagraph.protocol.feed.FeedRecord;
 import io.stratagraph.protocol.transaction.PrepareRecord;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.WriteBatch;
@@ -108,6 +109,13 @@ public final class FeedLog extends SequencedLog<FeedEntry> {
     /** Returns about the size of the entries after {@code mark}. */
     public long getByteCountAfter(Mark mark) {
         return byteCount - mark.byteCount;
+    }
+
+    /** Returns the size of the fragments that are not trimmed. */
+    public long getRetainedByteCount() {
+        return isOn()
+                ? getByteCountAfter(marks.getFirst()) - (getEnd() - getTrimmedPosition()) * FeedRecord.OVERHEAD_BYTES
+                : 0;
     }
 
     /** Returns whether no commit of a later epoch can be at or below a cursor of the ended {@code epoch} at {@code timestamp}. */
