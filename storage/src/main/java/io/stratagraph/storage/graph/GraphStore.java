@@ -86,6 +86,9 @@ public final class GraphStore implements AutoCloseable {
     /** As of the last write-back; see {@link LabelWriter}. */
     private byte[] firstUncountedKey;
 
+    private final boolean wasOpenedEmpty;
+    private boolean isDiscarded;
+
     GraphStore(GraphEngine engine, KeyLayout layout, UnitCache cache) {
         this.engine = engine;
         this.layout = layout;
@@ -94,6 +97,7 @@ public final class GraphStore implements AutoCloseable {
         KeyValueStore disk = engine.getStateStore();
         metadata = new StoredMetadata(layout);
         store = new VersionedStore(disk, engine.getDiskReads(), layout, cache, metadata.readMaxTimestamp(disk));
+        wasOpenedEmpty = store.getMaxTimestamp() == 0;
         firstUncountedKey = metadata.readFirstUncountedKey(disk);
         names = new NameDictionary(metadata.readNames(disk), (name, token) -> metadata.writeName(store, name, token));
         edgeLayouts = new EdgeLayouts(
@@ -126,6 +130,9 @@ public final class GraphStore implements AutoCloseable {
 
     /** Sets the schema for later commits. A changed edge order starts a background migration of existing edges. */
     public void setSchema(Schema schema) {
+        if (isDiscarded) {
+            return;
+        }
         vertices.setSchema(schema);
         claims.setSchema(schema);
         claimSweep.setSchema(schema);
@@ -399,7 +406,7 @@ public final class GraphStore implements AutoCloseable {
 
     /** Returns null if {@link #expireClaims} needs no disk read, or else a future after which to ask again. */
     public @Nullable CompletableFuture<Void> loadExpiredClaims(long timestamp) {
-        return claimExpiry.loadExpired(timestamp);
+        return isDiscarded ? null : claimExpiry.loadExpired(timestamp);
     }
 
     /**
@@ -462,17 +469,19 @@ public final class GraphStore implements AutoCloseable {
 
     /** Removes up to a few thousand claims that expire below {@code timestamp}. Call it at the same log entry everywhere. */
     public void expireClaims(long timestamp) {
-        claims.expire(timestamp);
+        if (!isDiscarded) {
+            claims.expire(timestamp);
+        }
     }
 
     /** Returns whether {@link #expireClaims} may have more claims to remove below {@code timestamp}. */
     public boolean mayHaveExpiredClaims(long timestamp) {
-        return claimExpiry.mayHaveExpired(timestamp);
+        return !isDiscarded && claimExpiry.mayHaveExpired(timestamp);
     }
 
     /** Returns the memory held by changes that are not yet written. It can grow without {@link #apply}, too. */
     public long getDirtyBytes() {
-        return store.getDirtyBytes();
+        return isDiscarded ? 0 : store.getDirtyBytes();
     }
 
     /** Returns every change since the last {@link #markWritten}, without copying. */
@@ -500,6 +509,17 @@ public final class GraphStore implements AutoCloseable {
         engine.release(this);
     }
 
+    /** Like {@link #close}, for a replica that continues without commits. The caller deletes the keys, and writes no further state. */
+    public void discard() {
+        isDiscarded = true;
+        collectHistory(Long.MAX_VALUE);
+        close();
+    }
+
+    public boolean isDiscarded() {
+        return isDiscarded;
+    }
+
     /** Returns 100 once all edges are stored in the schema's edge order, and until then the share that was visited. */
     public int getEdgeOrderPercent() {
         return isMigratingEdgeOrder() ? Math.min(99, (int) (100 * migration.getProgress(layout))) : 100;
@@ -507,7 +527,7 @@ public final class GraphStore implements AutoCloseable {
 
     /** Returns 100 once the data of release 0.1.0 has its label keys and counts. Each write-back advances it. */
     public int getCountedPercent() {
-        return store.getMaxTimestamp() == 0 ? 100 : LabelWriter.getCountedPercent(layout, firstUncountedKey);
+        return isDiscarded || wasOpenedEmpty ? 100 : LabelWriter.getCountedPercent(layout, firstUncountedKey);
     }
 
     /** Reads the counts as of the last write-back. Fails as {@code RETRYABLE} while {@link #getCountedPercent} is below 100. */

@@ -61,6 +61,8 @@ public final class SplitService {
         } else if (!map.slots().isServing(partition)) {
             if (split.getPhase() == Phase.FROZEN) {
                 proposeEnd(new SplitStep.Retire());
+            } else if (split.getPhase() == Phase.RETIRED && !hasRecentSnapshots()) {
+                proposeEnd(new SplitStep.DeleteGraph());
             }
         } else if (map.slots().isDeleted(split.getTargets().getFirst())
                 || map.recovery().epoch() > split.getBeginEpoch()) {
@@ -81,8 +83,7 @@ public final class SplitService {
     public boolean isInUse() {
         FeedLog feed = term.state.getFeedLog();
         return !split.isRetired()
-                || term.getNanos() - retiredNanos
-                        < term.context.options().historyWindow().toNanos()
+                || hasRecentSnapshots()
                 || term.state.getOutcomes().getCount() > 0
                 || feed.getTrimmedPosition() < feed.getEnd();
     }
@@ -101,8 +102,14 @@ public final class SplitService {
                 retiredNanos = term.getNanos();
                 term.clock.getWaiters().resumeAll();
             }
+            case SplitStep.DeleteGraph _ -> isEndProposed = false;
             case SplitStep.Begin _, SplitStep.Import _ -> {}
         }
+    }
+
+    private boolean hasRecentSnapshots() {
+        return term.getNanos() - retiredNanos
+                < term.context.options().historyWindow().toNanos();
     }
 
     private boolean canBeginTransfer(ClusterMap map) {

@@ -346,11 +346,17 @@ public final class PartitionState implements AutoCloseable {
     }
 
     /** Everything that changed up to {@code appliedIndex}, which goes to the state store as one atomic batch. */
-    record Changes(long appliedIndex, WriteBatch tables, Consumer<WriteBatch> logs, DirtyState graph) {
+    record Changes(
+            long appliedIndex,
+            WriteBatch tables,
+            Consumer<WriteBatch> logs,
+            @Nullable DirtyState graph) {
         /** Completes the batch. May run on another thread, once. */
         WriteBatch toBatch() {
             logs.accept(tables);
-            graph.writeTo(tables);
+            if (graph != null) {
+                graph.writeTo(tables);
+            }
             return tables;
         }
     }
@@ -378,11 +384,13 @@ public final class PartitionState implements AutoCloseable {
                 appliedIndex,
                 batch,
                 intentLog.captureChanges().andThen(feedLog.captureChanges()),
-                graph.captureDirtyState());
+                graph.isDiscarded() ? null : graph.captureDirtyState());
     }
 
     void markWritten(Changes changes) {
-        graph.markWritten(changes.graph());
+        if (changes.graph() != null) {
+            graph.markWritten(changes.graph());
+        }
         intentLog.markWritten();
         feedLog.markWritten();
         applyShare.setDirtyBytes(getDirtyBytes());

@@ -3,6 +3,7 @@ package io.stratagraph.storage.partition.state;
 import io.stratagraph.model.Slots;
 import io.stratagraph.model.Version;
 import io.stratagraph.model.codec.Codec;
+import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.protocol.cluster.Recovery;
 import io.stratagraph.protocol.split.ImportBatch;
@@ -29,7 +30,9 @@ public final class SplitState {
         IMPORTING,
         COPYING,
         FROZEN,
-        RETIRED
+        RETIRED,
+        /** Retired, and refuses all reads of its graph. */
+        GRAPH_DELETED
     }
 
     private record Stored(
@@ -44,6 +47,7 @@ public final class SplitState {
 
     private final PartitionState state;
     private final byte[] key;
+    private final byte[] graphPrefix;
     private Phase phase;
 
     /** Of a source: its targets, and the recovery epoch in which it began. */
@@ -63,6 +67,7 @@ public final class SplitState {
     SplitState(PartitionState state, PartitionKeys keys, KeyValueReader store) {
         this.state = state;
         this.key = keys.getPrefix(Section.SPLIT);
+        this.graphPrefix = keys.getGraphPrefix();
         byte[] value = store.get(key);
         Stored stored = value == null ? new Stored(Phase.IDLE, List.of(), 0, 0, 0, null) : CODEC.fromBytes(value);
         phase = stored.phase;
@@ -73,6 +78,9 @@ public final class SplitState {
         feedStart = stored.feedStart;
         if (snapshotTimestamp > 0) {
             state.getGraph().collectHistory(snapshotTimestamp);
+        }
+        if (phase == Phase.GRAPH_DELETED) {
+            state.getGraph().discard();
         }
     }
 
@@ -91,7 +99,7 @@ public final class SplitState {
     }
 
     public boolean isRetired() {
-        return phase == Phase.RETIRED;
+        return phase == Phase.RETIRED || phase == Phase.GRAPH_DELETED;
     }
 
     public List<Integer> getTargets() {
@@ -136,8 +144,13 @@ public final class SplitState {
                 phase = Phase.COPYING;
                 targets.forEach(target -> recordHandover(target, -getHandoverId(target)));
             }
-            case SplitStep.Cancel _ when isSource() -> endTransfer(Phase.IDLE);
+            case SplitStep.Cancel _ when isSource() && phase != Phase.GRAPH_DELETED -> endTransfer(Phase.IDLE);
             case SplitStep.Retire _ when phase == Phase.FROZEN -> endTransfer(Phase.RETIRED);
+            case SplitStep.DeleteGraph _
+            when phase == Phase.RETIRED -> {
+                phase = Phase.GRAPH_DELETED;
+                state.getGraph().discard();
+            }
             case SplitStep.Import(ImportBatch batch) -> applyBatch(batch);
             default -> {}
         }
@@ -158,6 +171,9 @@ public final class SplitState {
             batch.put(
                     key,
                     CODEC.toBytes(new Stored(phase, targets, beginEpoch, snapshotTimestamp, nextSequence, feedStart)));
+            if (phase == Phase.GRAPH_DELETED) {
+                batch.deleteRange(graphPrefix, KeyPrefixes.getPrefixEnd(graphPrefix));
+            }
         }
     }
 

@@ -10,7 +10,8 @@ public sealed interface SplitStep
                 SplitStep.Unfreeze,
                 SplitStep.Cancel,
                 SplitStep.Retire,
-                SplitStep.Import {
+                SplitStep.Import,
+                SplitStep.DeleteGraph {
     /** Makes the source log its commits for {@code targets}. */
     record Begin(List<Integer> targets) implements SplitStep {}
 
@@ -28,6 +29,9 @@ public sealed interface SplitStep
 
     /** The only step of a target. */
     record Import(ImportBatch batch) implements SplitStep {}
+
+    /** Frees the graph of a retired source, whose logs and outcomes stay. A snapshot that is pinned stays readable. */
+    record DeleteGraph() implements SplitStep {}
 
     /** Returns the records that the step applies to the graph, which may be none. */
     default ImportBatch.Records getRecords() {
