@@ -3,6 +3,7 @@ package io.stratagraph.storage;
 import io.stratagraph.model.SlotTable;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
+import io.stratagraph.storage.placement.SplitRules;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -22,6 +24,7 @@ import java.util.stream.IntStream;
  */
 final class LoopAssignment {
     private final String nodeName;
+    private final int initialDataLoopCount;
     private List<Integer> dataLoopIndexes;
     private final NavigableMap<Integer, Integer> loopIndexes;
 
@@ -30,6 +33,7 @@ final class LoopAssignment {
         this.nodeName = nodeName;
         this.dataLoopIndexes =
                 IntStream.range(loopCount == 1 ? 0 : 1, loopCount).boxed().toList();
+        this.initialDataLoopCount = dataLoopIndexes.size();
         this.loopIndexes = new TreeMap<>(storedLoopIndexes);
     }
 
@@ -37,8 +41,14 @@ final class LoopAssignment {
         return dataLoopIndexes.size();
     }
 
-    /** Gives up the loops beyond this node's replica count, or the mean one, because they would waste their share of the cache. */
+    /**
+     * Gives up the loops beyond this node's replica count, or the mean one, because they would waste their share of the cache. A node that
+     * receives the targets of a split keeps all, since a round of splits creates a partition for each.
+     */
     void dropIdleLoops(ClusterMap map) {
+        if (!SplitRules.computeIncomingShares(map, nodeName).isEmpty()) {
+            return;
+        }
         List<String> holders = map.partitions().stream()
                 .flatMap(placement -> placement.replicas().stream())
                 .toList();
@@ -48,6 +58,18 @@ final class LoopAssignment {
         dataLoopIndexes = dataLoopIndexes.stream()
                 .filter(index -> index <= replicaCount || loopIndexes.containsValue(index))
                 .toList();
+    }
+
+    /** Returns a sentence for the operator if the node leads more partitions than it has kept loops for. */
+    Optional<String> findNotice(ClusterMap map) {
+        long ledCount = loopIndexes.keySet().stream()
+                .filter(partition -> map.slots().isServing(partition) && isLed(map, partition))
+                .count();
+        return getDataLoopCount() < initialDataLoopCount && ledCount > getDataLoopCount()
+                ? Optional.of(
+                        "It leads %d partitions on %d of its %d storage loops, since it had fewer replicas at its start. Restart it to use all."
+                                .formatted(ledCount, getDataLoopCount(), initialDataLoopCount))
+                : Optional.empty();
     }
 
     NavigableMap<Integer, Integer> getLoopIndexes() {

@@ -62,6 +62,7 @@ public final class StorageNode implements AutoCloseable {
     private final PeerMonitor peerMonitor;
 
     private boolean isFirstMap = true;
+    private boolean hasFixedLoops;
 
     private boolean isClosed;
     private volatile boolean isWarm = true;
@@ -244,9 +245,6 @@ public final class StorageNode implements AutoCloseable {
     }
 
     private void distributeMap(ClusterMap map) {
-        if (isFirstMap) {
-            assignment.dropIdleLoops(map);
-        }
         // A crash may have interrupted the removal of a replica, whose partition the map need not have any more.
         Set<Integer> heldPartitions =
                 new TreeSet<>(isFirstMap ? PartitionKeys.listStoredPartitions(firstLoop.store) : List.of());
@@ -254,6 +252,11 @@ public final class StorageNode implements AutoCloseable {
                 .filter(placement -> placement.replicas().contains(config.name()))
                 .map(PartitionPlacement::id)
                 .forEach(heldPartitions::add);
+        // The first replica fixes each loop's share of the cache.
+        if (!hasFixedLoops && !heldPartitions.isEmpty()) {
+            hasFixedLoops = true;
+            assignment.dropIdleLoops(map);
+        }
         assignment.addPartitions(map, List.copyOf(heldPartitions));
         isFirstMap = false;
         long cacheBytes = config.cacheBytes() / assignment.getDataLoopCount();
@@ -300,6 +303,7 @@ public final class StorageNode implements AutoCloseable {
                 Stream.of(
                                 metadata.findProblem().stream(),
                                 splits.findNotice().stream(),
+                                assignment.findNotice(firstLoop.view.getMap()).stream(),
                                 parts.stream().flatMap(part -> part.problems().stream()),
                                 startProblems.stream())
                         .flatMap(problems -> problems)

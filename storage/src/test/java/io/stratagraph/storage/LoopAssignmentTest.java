@@ -2,8 +2,10 @@ package io.stratagraph.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stratagraph.model.SlotTable;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
+import io.stratagraph.storage.placement.SplitRules;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -71,6 +73,34 @@ class LoopAssignmentTest {
         assertThat(assignment.getLoopIndexes().values()).allMatch(index -> index <= assignment.getDataLoopCount());
     }
 
+    @Test
+    void keepsAllLoopsForTheTargetsOfASplit() {
+        ClusterMap map = SplitRules.beginSplit(
+                createMap(3, 3),
+                0,
+                SlotTable.divideEvenly(3).getRange(0).divideEvenly(2).stream()
+                        .map(slots -> new SplitRules.Target(slots, List.of("storage3", "storage4", "storage5")))
+                        .toList());
+        LoopAssignment assignment = new LoopAssignment("storage3", 9, Map.of());
+
+        assignment.dropIdleLoops(map);
+
+        assertThat(assignment.getDataLoopCount()).isEqualTo(8);
+    }
+
+    @Test
+    void asksForARestartOnceItLeadsMorePartitionsThanItHasKeptLoopsFor() {
+        LoopAssignment assignment = new LoopAssignment(NODE_NAME, 9, Map.of());
+        assignment.dropIdleLoops(createMap(3, 3));
+        assignment.addPartitions(createMap(3, 3), List.of(0, 1, 2));
+        assertThat(assignment.findNotice(createMap(3, 3))).isEmpty();
+
+        ClusterMap grown = createMap(3, 24);
+        assignment.addPartitions(grown, listHeldPartitions(grown));
+
+        assertThat(assignment.findNotice(grown).orElseThrow()).contains("8 partitions on 3 of its 8 storage loops");
+    }
+
     private static boolean isLed(ClusterMap map, int partition) {
         return map.getPlacement(partition).replicas().getFirst().equals(NODE_NAME);
     }
@@ -95,6 +125,7 @@ class LoopAssignmentTest {
                 .toList();
         return ClusterMap.EMPTY
                 .withReplicaCounts(3, 1)
+                .withSlots(SlotTable.divideEvenly(partitionCount))
                 .withPlacements(ClusterMap.EMPTY.metadata(), partitions, List.of());
     }
 }

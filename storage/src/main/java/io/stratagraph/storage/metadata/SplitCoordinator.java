@@ -25,13 +25,14 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Starts splits, one at a time, and stores their outcomes, while its node leads the metadata partition. The cluster map holds all
+ * Starts splits and stores their outcomes, while its node leads the metadata partition. The cluster map holds all
  * state that a successor needs.
  */
 public final class SplitCoordinator implements AutoCloseable {
@@ -43,8 +44,6 @@ public final class SplitCoordinator implements AutoCloseable {
 
     /** After a cancellation, the next automatic split waits for the settle period, doubled up to this many times. */
     private static final int MAX_BACKOFF_DOUBLING_COUNT = 5;
-
-    private record Cancellation(int source, String cause) {}
 
     private final NodeRuntime runtime;
     private final MetadataService metadata;
@@ -61,7 +60,8 @@ public final class SplitCoordinator implements AutoCloseable {
     /** Whether the last automatic split could not begin. */
     private boolean isBlocked;
 
-    private @Nullable Cancellation lastCancellation;
+    /** By source, why its last attempt was cancelled. */
+    private final Map<Integer, String> cancellationCauses = new TreeMap<>();
 
     /** Why the automatic split that is due has not started. */
     private @Nullable String notice;
@@ -153,9 +153,9 @@ public final class SplitCoordinator implements AutoCloseable {
         return new SplitProgress(
                 false,
                 targets,
-                lastCancellation == null || lastCancellation.source != source
+                !cancellationCauses.containsKey(source)
                         ? message
-                        : "%s. The last attempt was cancelled: %s".formatted(message, lastCancellation.cause));
+                        : "%s. The last attempt was cancelled: %s".formatted(message, cancellationCauses.get(source)));
     }
 
     /** Returns why no split can start now, or null. */
@@ -163,9 +163,6 @@ public final class SplitCoordinator implements AutoCloseable {
         ClusterMap map = status.map();
         if (!map.recovery().isServing()) {
             return "the cluster is recovering";
-        }
-        if (SplitRules.hasTransfer(map)) {
-            return "another split is running";
         }
         // Each step of such a build changes the schema, and an index replica starts its scan again after a split.
         if (map.isBuildingShards()
@@ -183,31 +180,43 @@ public final class SplitCoordinator implements AutoCloseable {
             throw StratagraphException.invalidRequest(describePostponement(
                     source, "the cluster has used all partition ids. Restore a backup into a new cluster"));
         }
-        Map<String, Double> sharesByNode = new TreeMap<>();
-        int slotCount = map.slots().getRange(source).getSlotCount();
-        targets.forEach(target -> target.replicas()
-                .forEach(name ->
-                        sharesByNode.merge(name, (double) target.slots().getSlotCount() / slotCount, Double::sum)));
-        return usage.fetchGraphBytes(map, source)
-                .thenCompose(graphBytes -> Futures.collectAll(sharesByNode.entrySet().stream()
-                        .map(share -> requireDiskSpace(map, source, share.getKey(), (long)
-                                (REQUIRED_BYTES_PER_COPIED_BYTE * share.getValue() * graphBytes)))
-                        .toList()))
+        ClusterMap planned = SplitRules.beginSplit(map, source, targets);
+        Map<Integer, CompletableFuture<Long>> graphBytes = new TreeMap<>();
+        return Futures.collectAll(targets.stream()
+                        .flatMap(target -> target.replicas().stream())
+                        .distinct()
+                        .map(name -> requireDiskSpace(
+                                planned,
+                                source,
+                                name,
+                                id -> graphBytes.computeIfAbsent(id, _ -> usage.fetchGraphBytes(map, id))))
+                        .toList())
                 .thenCompose(_ -> {
                     LOG.info("Splitting partition={} into targets={}", source, targets);
                     return leader.updateMap(current -> SplitRules.beginSplit(current, source, targets));
                 });
     }
 
-    private CompletableFuture<Void> requireDiskSpace(ClusterMap map, int source, String nodeName, long requiredBytes) {
-        return usage.fetchUsage(map, nodeName, source).thenAccept(node -> {
-            if (node.freeBytes() < requiredBytes) {
-                throw StratagraphException.invalidRequest(describePostponement(
-                        source,
-                        "%s has %d MiB of free disk space, and the copy needs %d MiB there. Free disk space, or add storage nodes"
-                                .formatted(nodeName, node.freeBytes() >> 20, Math.ceilDiv(requiredBytes, 1 << 20))));
-            }
-        });
+    /** The node needs space for all copies that it receives under {@code planned}, as if none of them had begun. */
+    private CompletableFuture<Void> requireDiskSpace(
+            ClusterMap planned, int source, String nodeName, IntFunction<CompletableFuture<Long>> graphBytes) {
+        return Futures.collectAll(SplitRules.computeIncomingShares(planned, nodeName).entrySet().stream()
+                        .map(share -> graphBytes.apply(share.getKey()).thenApply(byteCount ->
+                                (long) (REQUIRED_BYTES_PER_COPIED_BYTE * share.getValue() * byteCount)))
+                        .toList())
+                .thenAcceptBoth(usage.fetchUsage(planned, nodeName, source), (byteCounts, node) -> {
+                    long requiredBytes =
+                            byteCounts.stream().mapToLong(Long::longValue).sum();
+                    if (node.freeBytes() < requiredBytes) {
+                        throw StratagraphException.invalidRequest(describePostponement(
+                                source,
+                                "%s has %d MiB of free disk space, and the copy needs %d MiB there. Free disk space, or add storage nodes"
+                                        .formatted(
+                                                nodeName,
+                                                node.freeBytes() >> 20,
+                                                Math.ceilDiv(requiredBytes, 1 << 20))));
+                    }
+                });
     }
 
     private static String describePostponement(int source, String cause) {
@@ -225,20 +234,23 @@ public final class SplitCoordinator implements AutoCloseable {
                     if (cause == null) {
                         return SplitRules.finishSplit(map, end.source(), end.target());
                     }
-                    return map.recovery().isMapConfirmed() && map.slots().hasState(end.target(), State.INCOMING)
-                            ? SplitRules.deletePartitions(map, State.INCOMING)
-                            : map;
+                    return SplitRules.cancelSplit(map, end.source(), end.target());
                 })
                 .thenApply(map -> !map.slots().isServing(end.source()));
     }
 
     private void recordOutcome(int source, @Nullable String cancellationCause) {
-        lastCancellation = cancellationCause == null ? null : new Cancellation(source, cancellationCause);
         if (cancellationCause == null) {
+            cancellationCauses.remove(source);
             cancellationCount = 0;
-        } else {
-            LOG.warn("The split of partition={} is cancelled: {}", source, cancellationCause);
-            nextAttemptNanos = runtime.getLoop().getNanos()
+            return;
+        }
+        LOG.warn("The split of partition={} is cancelled: {}", source, cancellationCause);
+        cancellationCauses.put(source, cancellationCause);
+        long nowNanos = runtime.getLoop().getNanos();
+        // One fault may cancel many splits.
+        if (cancellationCount == 0 || nowNanos - nextAttemptNanos >= 0) {
+            nextAttemptNanos = nowNanos
                     + (policy.settlePeriod().toNanos() << Math.min(cancellationCount++, MAX_BACKOFF_DOUBLING_COUNT));
         }
     }
@@ -267,9 +279,7 @@ public final class SplitCoordinator implements AutoCloseable {
             for (String name : map.listReplicas(target)) {
                 if (map.findDecommissionState(name) != null) {
                     endTransfer(new SplitMethods.TransferEnd(
-                            map.getPartitionOfSlot(map.slots().getRange(target).start()),
-                            target,
-                            name + " is being decommissioned"));
+                            SplitRules.getSource(map, target), target, name + " is being decommissioned"));
                     return;
                 }
             }
@@ -288,15 +298,12 @@ public final class SplitCoordinator implements AutoCloseable {
             nextAttemptNanos = nowNanos + policy.settlePeriod().toNanos();
         }
         SplitPlanner planner = new SplitPlanner(map, memberNames);
-        Optional<Integer> wide = memberNames.isEmpty() ? Optional.empty() : planner.findWidePartition();
-        Optional<Integer> due = wide.or(() -> usage.findLargePartition(map, policy.maxPartitionBytes()));
+        List<Integer> wide = memberNames.isEmpty() ? List.of() : planner.listWidePartitions();
+        Optional<Integer> due = (wide.isEmpty() ? usage.listLargePartitions(map, policy.maxPartitionBytes()) : wide)
+                .stream().filter(planner::hasIdleSender).findFirst();
         String obstacle = findObstacle(status);
-        leader.getPlacement()
-                .setSplitDue(wide.isPresent()
-                        && (obstacle == null || SplitRules.hasTransfer(map))
-                        && cancellationCount == 0
-                        && !isBlocked);
-        if (due.isEmpty() || SplitRules.hasTransfer(map)) {
+        leader.getPlacement().setSplitDue(!wide.isEmpty() && obstacle == null && cancellationCount == 0 && !isBlocked);
+        if (due.isEmpty()) {
             notice = null;
             isBlocked = false;
             return;
@@ -311,31 +318,36 @@ public final class SplitCoordinator implements AutoCloseable {
         }
         if (nowNanos - nextAttemptNanos < 0) {
             if (!isBlocked) {
-                notice = lastCancellation == null
+                notice = !cancellationCauses.containsKey(source)
                         ? "Partition %d is split soon, unless the storage nodes change; no action is needed."
                                 .formatted(source)
-                        : describePostponement(source, "the last attempt was cancelled: " + lastCancellation.cause);
+                        : describePostponement(
+                                source, "the last attempt was cancelled: " + cancellationCauses.get(source));
             }
             return;
         }
         // As in a new cluster: one partition per data loop, and at least two per node.
-        List<SlotRange> ranges = wide.isPresent()
+        List<SlotRange> ranges = !wide.isEmpty()
                 ? planner.divideForNodes(
                         source, Math.max(2, runtime.getLoopRuntimes().size() - 1))
                 : map.slots().getRange(source).divideEvenly(2);
+        List<Target> targets = planner.placeTargets(source, ranges, true);
+        if (!planner.hasIdleReceivers(targets)) {
+            notice = null;
+            return;
+        }
         isAttemptRunning = true;
-        Futures.callSafely(() -> beginSplit(leader, map, source, planner.placeTargets(source, ranges, true)))
-                .whenComplete((_, error) -> {
-                    isAttemptRunning = false;
-                    isBlocked = error != null;
-                    notice = error != null && Futures.unwrap(error) instanceof StratagraphException refusal
-                            ? refusal.getDetail()
-                            : null;
-                    if (isBlocked) {
-                        nextAttemptNanos = runtime.getLoop().getNanos()
-                                + policy.settlePeriod().toNanos();
-                    }
-                });
+        Futures.callSafely(() -> beginSplit(leader, map, source, targets)).whenComplete((_, error) -> {
+            isAttemptRunning = false;
+            isBlocked = error != null;
+            notice = error != null && Futures.unwrap(error) instanceof StratagraphException refusal
+                    ? refusal.getDetail()
+                    : null;
+            if (isBlocked) {
+                nextAttemptNanos =
+                        runtime.getLoop().getNanos() + policy.settlePeriod().toNanos();
+            }
+        });
     }
 
     /** Returns what only a split without a request waits for, or null. */

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -65,8 +64,8 @@ final class UsageProbe {
                         .graphBytes());
     }
 
-    /** Returns the largest partition that is known to exceed {@code maxBytes} and has two slots. Each call measures another partition. */
-    Optional<Integer> findLargePartition(ClusterMap map, long maxBytes) {
+    /** Returns the partitions that are known to exceed {@code maxBytes} and have two slots, the largest first. Each call measures another partition. */
+    List<Integer> listLargePartitions(ClusterMap map, long maxBytes) {
         SlotTable slots = map.slots();
         nextServingIndex = (nextServingIndex + 1) % slots.getServingCount();
         int measured = slots.getServingPartition(nextServingIndex);
@@ -75,7 +74,8 @@ final class UsageProbe {
         return graphBytes.entrySet().stream()
                 .filter(size -> size.getValue() > maxBytes
                         && slots.getRange(size.getKey()).getSlotCount() > 1)
-                .max(Map.Entry.comparingByValue())
-                .map(Map.Entry::getKey);
+                .sorted(Map.Entry.<Integer, Long>comparingByValue().reversed())
+                .map(Map.Entry::getKey)
+                .toList();
     }
 }

@@ -1,6 +1,7 @@
 package io.stratagraph.storage.placement;
 
 import io.stratagraph.model.SlotRange;
+import io.stratagraph.model.SlotTable.State;
 import io.stratagraph.model.Slots;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
@@ -11,14 +12,17 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Chooses which partition to split, into how many, and the nodes of the targets. Performs no I/O. */
 public final class SplitPlanner {
     /** Bounds the calls per page of a copy. */
     private static final int MAX_TARGET_COUNT = 64;
+
+    /** One whole copy, less the rounding of slot ranges. */
+    private static final double MAX_INCOMING_SHARE = 0.99;
 
     private final ClusterMap map;
     private final List<String> nodeNames;
@@ -29,16 +33,19 @@ public final class SplitPlanner {
         this.nodeNames = nodeNames;
     }
 
-    /** Returns the widest serving partition if it has more slots than one node should lead. */
-    public Optional<Integer> findWidePartition() {
+    /** Returns the serving partitions that have more slots than one node should lead, the widest first. Some may be splitting. */
+    public List<Integer> listWidePartitions() {
         return map.slots().listServingPartitions().stream()
                 .filter(this::isWide)
-                .max(Comparator.comparingInt(this::getSlotCount));
+                .sorted(Comparator.comparingInt(this::getSlotCount).reversed())
+                .toList();
     }
 
     /**
      * Divides a wide partition so that, once all of its width are divided alike, the busiest node leads the fewest slots. Of equal counts,
      * it takes the one that is closest to {@code partitionsPerNode}, and it stays below twice that.
+     *
+     * <p>Leaderships are balanced by their count, so the width of the partitions that are already divided takes precedence.
      */
     public List<SlotRange> divideForNodes(int partition, int partitionsPerNode) {
         int equalCount = Math.round((float) Slots.SLOT_COUNT / getSlotCount(partition));
@@ -46,14 +53,39 @@ public final class SplitPlanner {
         int preferredCount = nodeCount * partitionsPerNode;
         int maxCount =
                 Math.min(Math.clamp(2L * preferredCount / equalCount, 2, MAX_TARGET_COUNT), getSlotCount(partition));
+        int matchingCount = listPlannedPartitions()
+                .filter(placement -> !isWide(placement.id()))
+                .map(placement -> Math.round((float) getSlotCount(partition) / getSlotCount(placement.id())))
+                .min(Comparator.naturalOrder())
+                .orElse(0);
         Comparator<Integer> byBusiestShare = Comparator.comparingDouble(
                 count -> (double) Math.ceilDiv(equalCount * count, nodeCount) / (equalCount * count));
         return map.slots()
                 .getRange(partition)
                 .divideEvenly(IntStream.rangeClosed(2, maxCount)
                         .boxed()
-                        .min(byBusiestShare.thenComparingInt(count -> Math.abs(equalCount * count - preferredCount)))
+                        .min(Comparator.<Integer, Boolean>comparing(count -> count != matchingCount)
+                                .thenComparing(byBusiestShare)
+                                .thenComparingInt(count -> Math.abs(equalCount * count - preferredCount)))
                         .orElseThrow());
+    }
+
+    /** Returns whether the preferred leader of {@code source} sends no copy, so that a node sends one at a time. */
+    public boolean hasIdleSender(int source) {
+        return map.slots().listPartitions(State.INCOMING).stream()
+                .noneMatch(target ->
+                        getPreferredLeader(SplitRules.getSource(map, target)).equals(getPreferredLeader(source)));
+    }
+
+    /** Returns whether each node of {@code targets} receives less than one whole copy, summed over the splits that run. */
+    public boolean hasIdleReceivers(List<Target> targets) {
+        return targets.stream()
+                .flatMap(target -> target.replicas().stream())
+                .distinct()
+                .allMatch(name -> SplitRules.computeIncomingShares(map, name).values().stream()
+                                .mapToDouble(Double::doubleValue)
+                                .sum()
+                        < MAX_INCOMING_SHARE);
     }
 
     /**
@@ -62,7 +94,7 @@ public final class SplitPlanner {
      * @param splitsWidePartitions whether the wide partitions are about to be replaced too, and so do not count
      */
     public List<Target> placeTargets(int source, List<SlotRange> ranges, boolean splitsWidePartitions) {
-        List<List<String>> placed = map.listServingPartitions().stream()
+        List<List<String>> placed = listPlannedPartitions()
                 .filter(placement -> placement.id() != source && !(splitsWidePartitions && isWide(placement.id())))
                 .map(PartitionPlacement::listTargets)
                 .collect(Collectors.toCollection(ArrayList::new));
@@ -102,6 +134,17 @@ public final class SplitPlanner {
                             .thenComparing(byFinalCount)));
         }
         return replicas;
+    }
+
+    /** Returns the partitions that serve once the running splits have finished. */
+    private Stream<PartitionPlacement> listPlannedPartitions() {
+        return map.partitions().stream()
+                .filter(placement -> !map.slots().hasState(placement.id(), State.RETIRED)
+                        && !map.slots().isSplitting(placement.id()));
+    }
+
+    private String getPreferredLeader(int partition) {
+        return map.getPlacement(partition).listTargets().getFirst();
     }
 
     private boolean isWide(int partition) {

@@ -9,6 +9,8 @@ import io.stratagraph.protocol.cluster.PartitionPlacement;
 import io.stratagraph.protocol.cluster.ShardPlacement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -19,11 +21,11 @@ public final class SplitRules {
 
     private SplitRules() {}
 
-    /** Adds {@code targets} as incoming partitions, unless another split is running. Their ranges must divide that of {@code source}. */
+    /** Adds {@code targets} as incoming partitions, unless {@code source} is being split. Their ranges must divide that of {@code source}. */
     public static ClusterMap beginSplit(ClusterMap map, int source, List<Target> targets) {
         if (!map.recovery().isServing()
                 || !map.slots().isServing(source)
-                || hasTransfer(map)
+                || map.slots().isSplitting(source)
                 || targets.stream()
                         .flatMap(target -> target.replicas.stream())
                         .anyMatch(name -> map.findDecommissionState(name) != null)) {
@@ -48,10 +50,10 @@ public final class SplitRules {
         if (!map.recovery().isServing() || !map.slots().hasState(target, State.INCOMING)) {
             return map;
         }
-        List<Integer> targets = map.slots().listPartitions(State.INCOMING);
+        List<Integer> targets = listTargets(map, source);
         List<Entry> entries = map.slots().getEntries().stream()
                 .map(entry -> {
-                    State state = entry.state() == State.INCOMING ? State.SERVING : entry.state();
+                    State state = targets.contains(entry.partition()) ? State.SERVING : entry.state();
                     return new Entry(
                             entry.partition(), entry.slots(), entry.partition() == source ? State.RETIRED : state);
                 })
@@ -69,6 +71,41 @@ public final class SplitRules {
                 followed -> followed.contains(source)
                         ? Stream.concat(followed.stream(), targets.stream()).toList()
                         : followed);
+    }
+
+    /** Deletes the targets of {@code source}, if {@code target} is still incoming. */
+    public static ClusterMap cancelSplit(ClusterMap map, int source, int target) {
+        return map.recovery().isMapConfirmed() && map.slots().hasState(target, State.INCOMING)
+                ? deletePartitions(map, listTargets(map, source))
+                : map;
+    }
+
+    /** Returns the incoming partitions in the slots of {@code source}. */
+    public static List<Integer> listTargets(ClusterMap map, int source) {
+        return map.slots().listSuccessors(source, State.INCOMING).stream()
+                .map(Entry::partition)
+                .toList();
+    }
+
+    /** Returns the partition that the incoming {@code target} is copied from. */
+    public static int getSource(ClusterMap map, int target) {
+        return map.getPartitionOfSlot(map.slots().getRange(target).start());
+    }
+
+    /** Returns the share of each source that is being copied to {@code nodeName}, by the source's id. */
+    public static Map<Integer, Double> computeIncomingShares(ClusterMap map, String nodeName) {
+        Map<Integer, Double> shares = new TreeMap<>();
+        for (int target : map.slots().listPartitions(State.INCOMING)) {
+            if (map.listReplicas(target).contains(nodeName)) {
+                int source = getSource(map, target);
+                shares.merge(
+                        source,
+                        (double) map.slots().getRange(target).getSlotCount()
+                                / map.slots().getRange(source).getSlotCount(),
+                        Double::sum);
+            }
+        }
+        return shares;
     }
 
     /** Deletes all partitions that have {@code state}, which is not {@link State#SERVING}. */

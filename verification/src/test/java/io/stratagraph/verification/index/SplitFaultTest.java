@@ -6,8 +6,10 @@ import static io.stratagraph.verification.index.SplitCluster.SOURCE;
 import static io.stratagraph.verification.index.SplitCluster.VERTEX_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stratagraph.front.admin.ClusterOperations;
 import io.stratagraph.front.admin.schema.SchemaStore;
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.VertexQuery;
@@ -17,7 +19,9 @@ import io.stratagraph.protocol.admin.ApplyOptions;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.MajorityRecovery;
+import io.stratagraph.protocol.cluster.Placement;
 import io.stratagraph.protocol.index.IndexMethods;
+import io.stratagraph.protocol.split.SplitMethods;
 import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.simulation.LoopConditions;
@@ -29,13 +33,16 @@ import io.stratagraph.verification.index.IndexCluster.HeldMessages;
 import io.stratagraph.verification.index.SplitCluster.Step;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -308,6 +315,50 @@ class SplitFaultTest {
         assertThat(pollRecovery(List.of()).listLostPartitions()).containsExactly(SOURCE);
         pollRecovery(List.of(SOURCE));
         cluster.runForSeconds(10);
+        splits.assertConsistent();
+    }
+
+    /** All disks return to before the split, apart from that of one node with a target, which is down during the recovery. */
+    @ParameterizedTest
+    @EnumSource(names = {"REPLAY", "SWITCH"})
+    void replicaOfALostSplitJoinsNoTargetThatReusesItsId(Step step) {
+        splits = new SplitCluster(new ClusterShape(8, 2, 2, 3, 2), SplitCluster.createSchema());
+        bindFields();
+        cluster.runForSeconds(2);
+        Map<SimulatedNode, SimulatedNode.DiskImage> oldDisks = new LinkedHashMap<>();
+        cluster.storageNodes.forEach(node -> oldDisks.put(node, node.captureDisk()));
+        front.setAll(VERTEX_COUNT, -1L);
+        HeldMessages held = splits.holdStep(step);
+        front.run(() -> ClusterOperations.splitPartition(
+                front.view, new SplitMethods.SplitRequest(SOURCE, List.of()), () -> {}));
+        splits.waitForMessage(held);
+        assertThat(splits.fetchSlots().listPartitions(SlotTable.State.INCOMING)).containsExactly(2, 3);
+        front.run(front.view::getTimestamp);
+        SimulatedNode survivor = cluster.storageNodes.stream()
+                .filter(node -> front.view.getMap().findPlacements(node.getName()).stream()
+                                .mapToInt(Placement::id)
+                                .min()
+                                .orElse(0)
+                        >= 2)
+                .findFirst()
+                .orElseThrow();
+        oldDisks.remove(survivor);
+
+        cluster.storageNodes.forEach(SimulatedNode::crash);
+        held.release();
+        oldDisks.forEach((node, disk) -> {
+            node.restoreDisk(disk);
+            cluster.startStorageNode(node);
+        });
+        cluster.runForSeconds(20);
+        assertThat(splits.fetchSlots().getNextPartitionId()).isEqualTo(2);
+        cluster.startStorageNode(survivor);
+        front.setAll(VERTEX_COUNT, -2L);
+        cluster.runForSeconds(1);
+        splits.splitPartition(SOURCE);
+
+        assertThat(splits.messages).anyMatch(message -> message.contains("into [2, 3]"));
+        assertThat(front.find(-2L)).hasSize(VERTEX_COUNT);
         splits.assertConsistent();
     }
 

@@ -6,11 +6,13 @@ import static io.stratagraph.verification.index.SplitCluster.SOURCE;
 import static io.stratagraph.verification.index.SplitCluster.VERTEX_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.stratagraph.front.admin.ClusterOperations;
 import io.stratagraph.front.admin.schema.SchemaStore;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.SlotRange;
+import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.Timestamps;
 import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.graph.ClaimKey;
@@ -326,6 +328,81 @@ class SplitTest {
                 .endsWith("Partition 1 is being split into [2, 3]: replaying recent writes");
         assertThat(status.partitions()).extracting(StatusReport.Partition::id).containsExactly(OTHER, SOURCE);
         assertThat(status.nodes()).allMatch(node -> node.state().equals("ready"));
+        assertThat(status.incomingPartitions())
+                .extracting(
+                        StatusReport.Partition::id, StatusReport.Partition::firstSlot, StatusReport.Partition::lastSlot)
+                .containsExactly(tuple(2, 32_768, 49_151), tuple(3, 49_152, 65_535));
+    }
+
+    @Test
+    void statusCountsOnlyServingPartitionsAndTheMetadataPartition() {
+        splits.splitPartition(SOURCE);
+        cluster.runForSeconds(3);
+
+        StatusReport status = front.run(() -> ClusterOperations.getStatus(front.view));
+
+        assertThat(status.retiredPartitions())
+                .extracting(StatusReport.Partition::id)
+                .containsExactly(SOURCE);
+        assertThat(status.nodes().stream()
+                        .mapToLong(StatusReport.Node::leaderCount)
+                        .sum())
+                .isEqualTo(4);
+        assertThat(status.nodes())
+                .filteredOn(node -> node.role().equals("storage"))
+                .extracting(StatusReport.Node::replicaCount)
+                .containsExactly(4, 4, 4);
+    }
+
+    @Test
+    void twoSplitsRunAtOnceAndEachIsDecidedAlone() {
+        HeldMessages switches = splits.holdStep(Step.SWITCH);
+        CompletableFuture<List<Integer>> first = splits.startSplit(SOURCE);
+        cluster.runForSeconds(3);
+        CompletableFuture<List<Integer>> second = splits.startSplit(OTHER);
+        splits.waitForMessage(switches);
+        assertThat(splits.fetchSlots().listPartitions(SlotTable.State.INCOMING)).containsExactly(2, 3, 4, 5);
+
+        switches.release();
+        assertThat(simulation.await(first)).containsExactly(2, 3);
+        assertThat(splits.fetchSlots().listServingPartitions()).containsExactly(OTHER, 2, 3);
+        front.setAll(VERTEX_COUNT, -1L);
+
+        assertThat(simulation.await(second)).containsExactly(4, 5);
+        assertThat(front.find(-1L)).hasSize(VERTEX_COUNT);
+        splits.assertConsistent();
+    }
+
+    @Test
+    void retiredSourceKeepsItsFeedButNotItsGraphAlsoAfterARestart() {
+        front.applySchema(SCHEMA.withFeed(new FeedConfig(3600)));
+        FeedCursor start = front.run(() -> new FeedMerger(front.view).findCurrentCursor(getDeadlineNanos()));
+        front.set(vertex, -1L);
+        splits.splitPartition(SOURCE);
+        cluster.runForSeconds(30);
+        assertThat(listGraphBytes(SOURCE)).allMatch(byteCount -> byteCount > 0);
+
+        cluster.runForSeconds(40);
+        assertThat(listGraphBytes(SOURCE)).containsExactly(0L, 0L, 0L);
+        cluster.storageNodes.forEach(SimulatedNode::crash);
+        cluster.storageNodes.forEach(cluster::startStorageNode);
+        cluster.runForSeconds(10);
+        front.applySchema(SplitCluster.createSchema().withFeed(new FeedConfig(3600)));
+        cluster.runForSeconds(10);
+
+        assertThat(listGraphBytes(SOURCE)).containsExactly(0L, 0L, 0L);
+        assertThat(readPage(start).transactions()).isNotEmpty();
+        assertThat(splits.readValue(vertex)).isEqualTo(-1L);
+        splits.assertConsistent();
+    }
+
+    private List<Long> listGraphBytes(int partition) {
+        return front.view.getMap().listReplicas(partition).stream()
+                .map(name -> front.run(() -> front.runtime
+                                .getRpc()
+                                .call(front.view.findAddress(name), SplitMethods.GET_USAGE, partition, TIMEOUT_NANOS))
+                        .graphBytes())
+                .toList();
     }
 
     @ParameterizedTest

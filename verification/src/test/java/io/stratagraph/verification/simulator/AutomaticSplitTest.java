@@ -44,14 +44,18 @@ class AutomaticSplitTest {
         IntStream.range(3, 12).forEach(_ -> cluster.addNode(NodeRole.STORAGE));
         setPolicy(SplitPolicy.AUTOMATIC);
 
+        int maxIncomingCount = 0;
         for (int second = 0; second < 130; second++) {
             addVertices();
+            maxIncomingCount =
+                    Math.max(maxIncomingCount, getStatus().incomingPartitions().size());
             simulation.runFor(Duration.ofSeconds(1));
         }
 
         StatusReport status = getStatus();
         assertThat(status.attention()).isEmpty();
         assertThat(front.view().getMap().slots().getEntries()).hasSize(24);
+        assertThat(maxIncomingCount).as("both sources are copied at once").isEqualTo(24);
         assertThat(status.partitions().stream()
                         .collect(Collectors.groupingBy(StatusReport.Partition::leader, Collectors.counting()))
                         .values())

@@ -38,6 +38,12 @@ final class TargetChannel {
     private long nextSequence;
     private boolean isCopied;
 
+    /** Added, and in no call yet. */
+    private long backlogBytes;
+
+    /** The last call that {@link #continueSending} has begun. */
+    private CompletableFuture<?> openCall = CompletableFuture.completedFuture(null);
+
     TargetChannel(PartitionContext context, SlotTable.Entry target, long snapshotTimestamp) {
         this.context = context;
         this.target = target;
@@ -51,6 +57,7 @@ final class TargetChannel {
         }
         openCommits.getLast().mutations().add(mutation);
         openByteCount += byteCount;
+        backlogBytes += byteCount;
         if (++openMutationCount == MAX_BATCH_MUTATION_COUNT || openByteCount >= MAX_BATCH_BYTES) {
             closeBatch();
         }
@@ -70,8 +77,31 @@ final class TargetChannel {
         return openMutationCount > 0 || !unsent.isEmpty();
     }
 
+    /**
+     * Begins a call unless one is open, and completes when less than {@code maxBacklogBytes} waits for a later one. With 0, it completes when
+     * the target has applied all. Fails like {@link #sendBatches}, also for an earlier call.
+     */
+    CompletableFuture<?> continueSending(long maxBacklogBytes, long timeoutNanos) {
+        if (openCall.isDone()) {
+            if (openCall.isCompletedExceptionally() || !hasUnsentBatches()) {
+                return openCall;
+            }
+            openCall = sendCall(WorkClass.BACKGROUND, timeoutNanos);
+        }
+        return backlogBytes < maxBacklogBytes
+                ? CompletableFuture.completedFuture(null)
+                : openCall.thenCompose(_ -> continueSending(maxBacklogBytes, timeoutNanos));
+    }
+
     /** Completes when the target has applied all that was added. Fails if it has lost a batch, or does not respond to a call in {@code timeoutNanos}. */
     CompletableFuture<ImportResponse> sendBatches(WorkClass workClass, long timeoutNanos) {
+        return sendCall(workClass, timeoutNanos)
+                .thenCompose(response -> unsent.isEmpty()
+                        ? CompletableFuture.completedFuture(response)
+                        : sendBatches(workClass, timeoutNanos));
+    }
+
+    private CompletableFuture<ImportResponse> sendCall(WorkClass workClass, long timeoutNanos) {
         closeBatch();
         List<ImportBatch> batches = new ArrayList<>();
         long byteCount = 0;
@@ -81,6 +111,7 @@ final class TargetChannel {
         }
         long expectedSequence = nextSequence - unsent.size();
         long transferNanos = byteCount * ATTEMPT_NANOS_PER_BYTE;
+        backlogBytes -= byteCount;
         return context.view()
                 .getRouter()
                 .callLeader(
@@ -90,15 +121,13 @@ final class TargetChannel {
                         context.loop().getNanos() + timeoutNanos + transferNanos,
                         BASE_ATTEMPT_TIMEOUT_NANOS + transferNanos,
                         ImportResponse::redirect)
-                .thenCompose(response -> {
+                .thenApply(response -> {
                     // A deposed leader responds to a call without batches from its older state.
                     if (response.nextSequence() != expectedSequence && !batches.isEmpty()) {
                         throw StratagraphException.retryable("partition=%d has nextSequence=%d instead of %d"
                                 .formatted(target.partition(), response.nextSequence(), expectedSequence));
                     }
-                    return unsent.isEmpty()
-                            ? CompletableFuture.completedFuture(response)
-                            : sendBatches(workClass, timeoutNanos);
+                    return response;
                 });
     }
 

@@ -42,6 +42,11 @@ final class TransferDriver {
     private static final Logger LOG = LoggerFactory.getLogger(TransferDriver.class);
     private static final int PAGE_ENTRY_COUNT = 4096;
 
+    /** The copy reads no further page while this much waits for one target, or its share of the limit for all. */
+    private static final long MAX_TARGET_BACKLOG_BYTES = 64 << 10;
+
+    private static final long MAX_BACKLOG_BYTES = 2 << 20;
+
     /** About what one call replays, and so what writes wait for. */
     private static final int MAX_FROZEN_REPLAY_COUNT = 1024;
 
@@ -140,10 +145,14 @@ final class TransferDriver {
                         TimeUnit.NANOSECONDS.toMillis(loop.getNanos() - snapshotNanos)));
     }
 
-    /** Reads a page while the previous one is sent. Ends only when no page is being read. */
+    /** Reads pages while the targets apply earlier ones, each at its own pace. Ends only when no page is being read. */
     private CompletableFuture<Void> copyPages(CopyReader reader) {
         progress = "%d%% copied".formatted(reader.getPercent());
-        CompletableFuture<?> sent = sendBatches(WorkClass.BACKGROUND, TARGET_TIMEOUT_NANOS);
+        long maxUnsentBytes =
+                reader.isFinished() ? 0 : Math.min(MAX_TARGET_BACKLOG_BYTES, MAX_BACKLOG_BYTES / targets.size());
+        CompletableFuture<?> sent = Futures.collectAll(channels.values().stream()
+                .map(channel -> channel.continueSending(maxUnsentBytes, TARGET_TIMEOUT_NANOS))
+                .toList());
         if (reader.isFinished()) {
             return sent.thenRun(() -> channels.values().forEach(TargetChannel::endCopy));
         }
