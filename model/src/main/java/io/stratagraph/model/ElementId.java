@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.apache.tinkerpop.gremlin.process.traversal.Compare;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,16 @@ public final class ElementId implements Comparable<ElementId> {
                     "An id of byteCount=%d exceeds maxBytes=%d".formatted(utf8.length, MAX_STRING_BYTES));
         }
         return fromUtf8(utf8);
+    }
+
+    /** Returns an id that is encoded and ordered like a string, for {@code bytes} of any length that need not be text. */
+    public static ElementId ofBytes(byte[] bytes) {
+        return fromUtf8(bytes);
+    }
+
+    /** Returns the bytes of an id that is no integer. The caller must not modify them. */
+    public byte[] getBytes() {
+        return Objects.requireNonNull(utf8);
     }
 
     /** Converts a string or a number that equals a long; returns null for any other value, which no element has as id. */

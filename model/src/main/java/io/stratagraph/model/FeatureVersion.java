@@ -73,6 +73,11 @@ public enum FeatureVersion {
         return includes(ONLINE_GROWTH);
     }
 
+    /** Returns whether the schema may have indexes on several properties, and on edges. */
+    public boolean hasCompositeAndEdgeIndexes() {
+        return includes(ONLINE_GROWTH);
+    }
+
     /** Returns whether a partition may be split. */
     public boolean hasSplits() {
         return includes(ONLINE_GROWTH);

@@ -40,7 +40,7 @@ public final class ClaimBackfill {
                 .thenCompose(selection -> transaction
                         .snapshot
                         .readClaims(selection.getValues().stream()
-                                .map(value -> index.toClaimKey(value.key()))
+                                .map(value -> value.claim())
                                 .toList())
                         .thenCompose(owners -> addClaims(transaction, index, selection.getValues(), owners))
                         .thenApply(duplicates -> new Progress(selection.getFinishedCount(), duplicates)));
@@ -99,7 +99,7 @@ public final class ClaimBackfill {
 
     private static void registerValueRead(GraphTransaction transaction, IndexDefinition index, ElementId vertex) {
         transaction.registerRead(new ReadCondition.VertexExistence(vertex));
-        transaction.registerRead(new ReadCondition.Property(vertex, index.property()));
+        index.properties().forEach(key -> transaction.registerRead(new ReadCondition.Property(vertex, key)));
     }
 
     private static CompletableFuture<List<Duplicate>> addClaims(
@@ -108,7 +108,7 @@ public final class ClaimBackfill {
         Map<ClaimKey, ElementId> newOwners = new HashMap<>();
         for (int i = 0; i < values.size(); i++) {
             StoredValue stored = values.get(i);
-            ClaimKey claim = index.toClaimKey(stored.key());
+            ClaimKey claim = stored.claim();
             ElementId owner = storedOwners.get(i).length > 0
                     ? ElementId.CODEC.fromBytes(storedOwners.get(i))
                     : newOwners.putIfAbsent(claim, stored.vertex());

@@ -5,6 +5,7 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.IndexedEdges;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.ReadCondition;
@@ -93,7 +94,7 @@ final class CommitPlanner {
             return change.dropsStored;
         }
         for (IndexDefinition index : snapshot.getSchema().indexes()) {
-            if (index.unique() && change.properties.containsKey(index.property())) {
+            if (index.unique() && change.writesPropertyOf(index)) {
                 return true;
             }
         }
@@ -128,13 +129,20 @@ final class CommitPlanner {
             return true;
         }
         for (IndexDefinition index : snapshot.getSchema().indexes()) {
-            for (PropertyValue value : change.properties.getOrDefault(index.property(), List.of())) {
-                if (!index.fitsValue(value.value())) {
-                    return true;
-                }
+            if (change.writesPropertyOf(index) && (index.isComposite() || !fitsValues(index, change))) {
+                return true;
             }
         }
         return needsOldValues(change);
+    }
+
+    private static boolean fitsValues(IndexDefinition index, VertexChange change) {
+        for (PropertyValue value : index.getValues(change.properties)) {
+            if (!index.fitsValue(value.value())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Requires the vertices to exist, in the snapshot and until the commit, unless the transaction drops them. */
@@ -238,6 +246,7 @@ final class CommitPlanner {
         for (EdgeChange change : writes.getEdgeChanges()) {
             EdgeRecord current = change.current;
             if (current != null) {
+                checkEdgeIndexes(current);
                 mutations.add(new Mutation.AddEdge(Direction.OUT, current));
                 mutations.add(new Mutation.AddEdge(Direction.IN, current));
                 if (change.key.supplied() && change.stored == null) {
@@ -249,53 +258,73 @@ final class CommitPlanner {
         }
     }
 
+    private void checkEdgeIndexes(EdgeRecord edge) {
+        for (IndexDefinition index : snapshot.getSchema().indexes()) {
+            if (index.coversEdge(edge)) {
+                index.getValues(IndexedEdges.wrapProperties(edge)).forEach(value -> index.checkValue(value.value()));
+            }
+        }
+    }
+
     private void planVertex(VertexChange change, @Nullable VertexRecord stored) {
         reads.addCondition(new ReadCondition.VertexExistence(change.id));
         change.storedLabel = stored == null ? null : stored.label();
         if (change.dropsStored && stored != null) {
             mutations.add(new Mutation.DropVertex(change.id));
             reads.addCondition(new ReadCondition.AllProperties(change.id, List.of()));
-            stored.properties().forEach((key, values) -> {
-                for (IndexDefinition index : snapshot.getSchema().findIndexes(stored.label(), key)) {
-                    if (index.unique()) {
-                        moveClaims(index, change.id, values, List.of());
-                    }
+            for (IndexDefinition index : snapshot.getSchema().indexes()) {
+                if (index.unique() && index.acceptsLabel(stored.label())) {
+                    moveClaims(index, change.id, index.getValues(stored.properties()), List.of());
                 }
-            });
+            }
         }
         String createdLabel = change.createdLabel;
         if (createdLabel != null) {
             VertexRecord created = new VertexRecord(change.id, createdLabel, change.properties);
             writes.getSize().checkCreatedVertex(created);
             mutations.add(new Mutation.CreateVertex(created));
-            change.properties.forEach((key, values) -> checkIndex(change.id, createdLabel, key, List.of(), values));
+            planIndexes(change, createdLabel, null);
         } else if (!change.dropsStored) {
-            for (Map.Entry<String, List<PropertyValue>> property : change.properties.entrySet()) {
-                String key = property.getKey();
-                List<PropertyValue> values = property.getValue();
+            // The writes of an assumed vertex pass the checks of every index, and are of no composite one.
+            if (stored != null) {
+                planIndexes(change, stored.label(), stored);
+            }
+            change.properties.forEach((key, values) -> {
                 mutations.add(new Mutation.SetProperty(change.id, key, values));
-                // The writes of an assumed vertex pass the checks of every index.
-                boolean isUnique =
-                        stored != null && checkIndex(change.id, stored.label(), key, stored.getValues(key), values);
-                if (isUnique || values.isEmpty()) {
+                if (values.isEmpty()) {
                     reads.addCondition(new ReadCondition.Property(change.id, key));
                 }
-            }
+            });
         }
     }
 
-    /** Checks the types of {@code newValues} and moves the claims. Returns whether {@code key} has a unique index. */
-    private boolean checkIndex(
-            ElementId vertex, String label, String key, List<PropertyValue> oldValues, List<PropertyValue> newValues) {
-        boolean isUnique = false;
-        for (IndexDefinition index : snapshot.getSchema().findIndexes(label, key)) {
-            newValues.forEach(value -> index.checkValue(value.value()));
+    /**
+     * Checks the written values against their indexes, and moves the claims. A write of one component of a composite index conflicts with writes of
+     * the others: if those could apply out of order, some snapshot would have a combination without a posting.
+     *
+     * @param stored null for a created vertex
+     */
+    private void planIndexes(VertexChange change, String label, @Nullable VertexRecord stored) {
+        for (IndexDefinition index : snapshot.getSchema().indexes()) {
+            if (!change.writesPropertyOf(index) || !index.acceptsLabel(label)) {
+                continue;
+            }
+            List<PropertyValue> writtenValues = index.getValues(change.properties);
+            writtenValues.forEach(value -> index.checkValue(value.value()));
             if (index.unique()) {
-                moveClaims(index, vertex, oldValues, newValues);
-                isUnique = true;
+                moveClaims(
+                        index,
+                        change.id,
+                        stored == null ? List.of() : index.getValues(stored.properties()),
+                        index.isComposite()
+                                ? index.getValues(Objects.requireNonNull(change.applyTo(stored))
+                                        .properties())
+                                : writtenValues);
+            }
+            if (stored != null && (index.unique() || index.isComposite())) {
+                index.properties().forEach(key -> reads.addCondition(new ReadCondition.Property(change.id, key)));
             }
         }
-        return isUnique;
     }
 
     private void moveClaims(

@@ -78,11 +78,20 @@ final class EdgeOverlay {
                 null);
     }
 
-    /** Scans the whole graph for the edges that {@code query} matches; its direction, order and limit are unused. */
-    CompletableFuture<Page<EdgeRecord>> scanEdges(VertexFinder finder, AdjacencyQuery query) {
+    /** Returns the edges of the whole graph that {@code search} finds. */
+    CompletableFuture<Page<EdgeRecord>> findEdges(VertexFinder finder, EdgeSearch search, int expectedCount) {
+        AdjacencyQuery query = new AdjacencyQuery(
+                Direction.OUT,
+                search.labels,
+                null,
+                search.filters,
+                null,
+                AdjacencyQuery.NO_LIMIT,
+                AdjacencyQuery.Output.EDGES,
+                null);
         int startSequence = writes.getEdgeChanges().size();
         List<EdgeRecord> ownEdges = selectCurrent(writes.getEdgeChanges(), query::matches);
-        return finder.scanStoredEdges(query.labels(), query.filters())
+        return finder.findStoredEdges(search, expectedCount)
                 .thenApply(page -> page.mapPages(edges -> applyChanges(edges, startSequence, query::matches))
                         .mergeItems(ownEdges, null));
     }

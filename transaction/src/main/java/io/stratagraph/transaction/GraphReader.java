@@ -16,7 +16,6 @@ import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.transaction.read.Page;
-import io.stratagraph.transaction.read.Scan;
 import io.stratagraph.transaction.read.Snapshot;
 import io.stratagraph.transaction.search.SearchOrder;
 import java.util.ArrayList;
@@ -41,6 +40,8 @@ import org.jspecify.annotations.Nullable;
 public final class GraphReader {
     /** Storage sorts by reading all edges of a vertex once per few hundred results, which is quadratic without a bound. */
     private static final int MAX_STORAGE_SORT_LIMIT = 2048;
+
+    private static final int FIRST_EDGE_PAGE_SIZE = 16;
 
     private final Snapshot snapshot;
     private final VertexFinder finder;
@@ -229,22 +230,31 @@ public final class GraphReader {
                 });
     }
 
-    /** Returns all edges that have one of {@code labels}, or any label if that is empty, and match {@code filters}. */
-    public CompletableFuture<Page<EdgeRecord>> scanEdges(List<String> labels, List<PropertyFilter> filters) {
-        registerEdgeSearch(labels, filters);
-        return scanEdgesWithoutGuard(labels, filters);
+    /** Chooses indexes or a scan for the edges that have one of {@code labels}, or any label if that is empty, and match {@code filters}. */
+    public EdgeSearch planEdgeSearch(List<String> labels, List<PropertyFilter> filters) {
+        return EdgeSearch.planSearch(snapshot, labels, filters, null);
     }
 
-    /** Like {@link #scanEdges}, for a caller that decides whether to {@link #registerEdgeSearch}. */
-    public CompletableFuture<Page<EdgeRecord>> scanEdgesWithoutGuard(
-            List<String> labels, List<PropertyFilter> filters) {
+    /** Like {@link #planEdgeSearch} for a prefix of the results in {@code order}. Returns null in a write transaction, and if no index yields that order. */
+    public @Nullable EdgeSearch planOrderedEdgeSearch(
+            List<String> labels, List<PropertyFilter> filters, PropertyOrder order) {
+        EdgeSearch search = EdgeSearch.planSearch(snapshot, labels, filters, new SearchOrder(order, false));
+        return state == null && search.isOrdered() ? search : null;
+    }
+
+    /** Plans and runs a search for edges; see {@link #planEdgeSearch}. */
+    public CompletableFuture<Page<EdgeRecord>> findEdges(List<String> labels, List<PropertyFilter> filters) {
+        registerEdgeSearch(labels, filters);
+        return findEdgesWithoutGuard(planEdgeSearch(labels, filters), FIRST_EDGE_PAGE_SIZE);
+    }
+
+    /** Runs {@code search}, for a caller that decides whether to {@link #registerEdgeSearch}. {@code expectedCount} sizes the first page from an index. */
+    public CompletableFuture<Page<EdgeRecord>> findEdgesWithoutGuard(EdgeSearch search, int expectedCount) {
         if (state == null) {
-            return Scan.scanEdges(snapshot, labels, filters);
+            return finder.findStoredEdges(search, expectedCount);
         }
-        AdjacencyQuery query = new AdjacencyQuery(
-                Direction.OUT, labels, null, filters, null, AdjacencyQuery.NO_LIMIT, AdjacencyQuery.Output.EDGES, null);
         return new EdgeOverlay(state)
-                .scanEdges(finder, query)
+                .findEdges(finder, search, expectedCount)
                 .thenApply(page -> page.mapPages(edges -> {
                     if (reads != null) {
                         edges.forEach(
@@ -318,7 +328,7 @@ public final class GraphReader {
         }
     }
 
-    /** Guards the creation of an edge that {@link #scanEdges} could find with these arguments. */
+    /** Guards the creation of an edge that {@link #findEdges} could find with these arguments. */
     public void registerEdgeSearch(List<String> labels, List<PropertyFilter> filters) {
         if (reads != null) {
             reads.getUpsertGuard().edgeSearches.addSearch(labels, filters);

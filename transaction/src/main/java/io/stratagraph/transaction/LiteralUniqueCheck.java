@@ -34,7 +34,9 @@ final class LiteralUniqueCheck {
         ClaimKey claim = index.unique() && index.needsRebuild()
                 ? index.withCurrentKeyFormat().findClaimKey(value)
                 : null;
-        return claim != null && KeyFormat.hasSeveralLiteralClaims(index.type(), value) ? createGuard(claim) : null;
+        return claim != null && KeyFormat.hasSeveralLiteralClaims(index.getOnlyType(), value)
+                ? createGuard(claim)
+                : null;
     }
 
     void replaceValues(
@@ -54,8 +56,7 @@ final class LiteralUniqueCheck {
         writtenValues.forEach((index, values) ->
                 searches.add(finder.findStoredOwners(index, values).thenAccept(vertices -> {
                     for (VertexRecord vertex : vertices) {
-                        for (ClaimKey claim :
-                                index.withCurrentKeyFormat().deriveClaimKeys(vertex.getValues(index.property()))) {
+                        for (ClaimKey claim : index.withCurrentKeyFormat().computeClaimKeys(vertex)) {
                             storedOwners
                                     .computeIfAbsent(claim, _ -> new ArrayList<>())
                                     .add(vertex.id());

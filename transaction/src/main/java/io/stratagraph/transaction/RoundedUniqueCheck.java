@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Refuses a value of a unique {@code double} index that equals another vertex's only after rounding, as 19.99f does 19.99m. The two
@@ -37,16 +38,22 @@ record RoundedUniqueCheck(IndexDefinition index, ElementId vertex, Object value,
             WriteState state, Function<ClaimKey, Collection<ElementId>> newOwners) {
         VertexQuery query = new VertexQuery(
                 index.label().equals(IndexDefinition.ANY_LABEL) ? List.of() : List.of(index.label()),
-                List.of(PropertyFilter.of(index.property(), Operator.EQ, value)),
+                createEqualityFilters(),
                 true,
                 List.of());
         return state.readClaims(claims)
                 .thenCompose(storedValues -> {
                     Set<ElementId> owners = new LinkedHashSet<>();
                     storedValues.forEach(stored -> owners.addAll(ClaimOwners.VERTICES.decode(stored)));
-                    owners.forEach(
-                            owner -> state.reads().addCondition(new ReadCondition.Property(owner, index.property())));
+                    for (ElementId owner : owners) {
+                        index.properties()
+                                .forEach(key -> state.reads().addCondition(new ReadCondition.Property(owner, key)));
+                    }
                     claims.forEach(claim -> owners.addAll(newOwners.apply(claim)));
+                    if (index.isComposite()) {
+                        // The transaction may have given a vertex only some of the components.
+                        owners.addAll(state.writes().getWrittenValues().findCandidates(query.filters(), null));
+                    }
                     owners.remove(vertex);
                     return state.readVertices(List.copyOf(owners), query);
                 })
@@ -54,5 +61,13 @@ record RoundedUniqueCheck(IndexDefinition index, ElementId vertex, Object value,
                         .filter(Objects::nonNull)
                         .map(VertexRecord::id)
                         .findFirst());
+    }
+
+    private List<PropertyFilter> createEqualityFilters() {
+        List<Object> components = UniqueLookups.listComponents(value);
+        return IntStream.range(0, components.size())
+                .mapToObj(position ->
+                        PropertyFilter.of(index.properties().get(position), Operator.EQ, components.get(position)))
+                .toList();
     }
 }

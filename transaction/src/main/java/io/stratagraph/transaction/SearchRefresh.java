@@ -2,6 +2,9 @@ package io.stratagraph.transaction;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.IndexedEdges;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.PropertyFilter;
@@ -29,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  * The index searches of one transaction, repeated at exactly its commit timestamp while it is prepared. They are reads like any other:
  * they wait for the pending writes of their candidates, and make later writes commit above that timestamp.
  *
- * <p>The vertices that the transaction writes are skipped, since their reads would wait for the transaction itself. {@link
- * #listAddedConditions} covers them instead.
+ * <p>The elements that the transaction writes are skipped, since their reads would wait for the transaction itself. {@link
+ * #listAddedConditions} covers such vertices instead, and a write of an edge has its own condition.
  */
 final class SearchRefresh {
     /** The locks are held while the candidates are read. */
@@ -38,7 +41,7 @@ final class SearchRefresh {
 
     private static final int FIRST_ORDERED_PAGE_SIZE = 16;
 
-    /** The searches have more than {@link #MAX_CANDIDATE_COUNT} candidates. */
+    /** The searches have more than {@link #MAX_CANDIDATE_COUNT} candidates, or one in a list of edges that the transaction has locked. */
     static final class CandidateLimitException extends RuntimeException {
         private static final long serialVersionUID = 1;
     }
@@ -73,7 +76,7 @@ final class SearchRefresh {
             IndexClient indexClient, GraphTransaction transaction, List<SearchCondition> conditions) {
         List<Search> searches = new ArrayList<>();
         for (SearchCondition condition : conditions) {
-            SearchPlan plan = planSearch(transaction.finder, condition);
+            SearchPlan plan = planSearch(transaction, condition);
             if (plan == null) {
                 return null;
             }
@@ -89,10 +92,16 @@ final class SearchRefresh {
         return new SearchRefresh(indexClient, transaction.getWriteState().writes(), searches);
     }
 
-    private static @Nullable SearchPlan planSearch(VertexFinder finder, SearchCondition condition) {
-        if (condition.findsEdges() || condition.testsEveryKey()) {
+    private static @Nullable SearchPlan planSearch(GraphTransaction transaction, SearchCondition condition) {
+        if (condition.testsEveryKey()) {
             return null;
         }
+        if (condition.findsEdges()) {
+            List<SearchPlan> plans =
+                    transaction.getReader().planEdgeSearch(condition.labels(), condition.filters()).plans;
+            return plans.size() == 1 ? plans.getFirst() : null;
+        }
+        VertexFinder finder = transaction.finder;
         if (condition.termFilter() != null) {
             Map<String, String> parameters =
                     new HashMap<>(condition.termFilter().toParameters());
@@ -121,7 +130,9 @@ final class SearchRefresh {
         for (VertexChange change : writes.getVertexChanges()) {
             if (!change.hidesStored()) {
                 Set<String> keys = new LinkedHashSet<>(change.properties.keySet());
-                searches.forEach(search -> keys.addAll(search.testedKeys));
+                searches.stream()
+                        .filter(search -> !search.plan.findsEdges())
+                        .forEach(search -> keys.addAll(search.testedKeys));
                 keys.forEach(key -> added.add(new ReadCondition.Property(change.id, key)));
             }
         }
@@ -168,7 +179,7 @@ final class SearchRefresh {
                     search.plan,
                     commitSnapshot.getTimestamp(),
                     search.testedKeys,
-                    (ids, query, readsAll) -> readCandidates(ids, query, readsAll)
+                    (ids, query, readsAll) -> readCandidates(search, ids, query, readsAll)
                             .thenCompose(candidates -> requireEqualValues(search, ids.subList(0, candidates.size()))
                                     .thenApply(_ -> candidates)));
             return comparePages(
@@ -179,23 +190,25 @@ final class SearchRefresh {
 
         /** Without {@code readsAll}, the result may end before {@code ids} do. */
         private CompletableFuture<List<@Nullable VertexRecord>> readCandidates(
-                List<ElementId> ids, VertexQuery query, boolean readsAll) {
+                Search search, List<ElementId> ids, VertexQuery query, boolean readsAll) {
             if (candidateCount + ids.size() > MAX_CANDIDATE_COUNT) {
                 return CompletableFuture.failedFuture(new CandidateLimitException());
             }
             candidateCount += ids.size();
-            List<ElementId> readIds = ids.stream().filter(id -> !isWritten(id)).toList();
-            return (readsAll
-                            ? commitSnapshot.readVertices(readIds, query)
-                            : commitSnapshot.readLeadingVertices(readIds, query))
+            List<ElementId> readIds =
+                    ids.stream().filter(id -> !isWritten(search, id)).toList();
+            if (search.plan.findsEdges() && readIds.stream().anyMatch(this::isInWrittenList)) {
+                return CompletableFuture.failedFuture(new CandidateLimitException());
+            }
+            return IndexPages.readCandidates(commitSnapshot, search.plan, readIds, query, readsAll)
                     .thenApply(records -> {
                         Iterator<@Nullable VertexRecord> remaining = records.iterator();
                         List<@Nullable VertexRecord> candidates = new ArrayList<>(ids.size());
                         for (ElementId id : ids) {
-                            if (!isWritten(id) && !remaining.hasNext()) {
+                            if (!isWritten(search, id) && !remaining.hasNext()) {
                                 break;
                             }
-                            candidates.add(isWritten(id) ? null : remaining.next());
+                            candidates.add(isWritten(search, id) ? null : remaining.next());
                         }
                         candidateCount -= ids.size() - candidates.size();
                         return candidates;
@@ -203,10 +216,11 @@ final class SearchRefresh {
         }
 
         private CompletableFuture<Void> requireEqualValues(Search search, List<ElementId> ids) {
-            if (adjacentSnapshot == null || search.testedKeys.size() < 2) {
+            if (adjacentSnapshot == null || search.testedKeys.size() < 2 || search.plan.findsEdges()) {
                 return CompletableFuture.completedFuture(null);
             }
-            List<ElementId> readIds = ids.stream().filter(id -> !isWritten(id)).toList();
+            List<ElementId> readIds =
+                    ids.stream().filter(id -> !isWritten(search, id)).toList();
             VertexQuery query = new VertexQuery(List.of(), List.of(), true, search.testedKeys);
             return commitSnapshot
                     .readVertices(readIds, query)
@@ -221,8 +235,16 @@ final class SearchRefresh {
                     });
         }
 
-        private boolean isWritten(ElementId id) {
-            return writes.findVertexChange(id) != null;
+        private boolean isWritten(Search search, ElementId id) {
+            return search.plan.findsEdges()
+                    ? writes.findEdgeChange(IndexedEdges.decodePostingId(id)) != null
+                    : writes.findVertexChange(id) != null;
+        }
+
+        private boolean isInWrittenList(ElementId postingId) {
+            EdgeKey edge = IndexedEdges.decodePostingId(postingId);
+            return writes.getEdgeChanges(edge.outVertex(), Direction.OUT).stream()
+                    .anyMatch(change -> change.key.label().equals(edge.label()));
         }
 
         private CompletableFuture<Boolean> comparePages(Search search, SearchCursor cursor, int pageSize) {
@@ -231,10 +253,12 @@ final class SearchRefresh {
                         .takeWhile(vertex -> !search.isPastBound(vertex))
                         .toList();
                 boolean isLastPage = page.isEmpty() || hits.size() < page.size() || cursor.isExhausted();
-                return startSnapshot
-                        .readVertices(
+                return IndexPages.readCandidates(
+                                startSnapshot,
+                                search.plan,
                                 hits.stream().map(VertexRecord::id).toList(),
-                                new VertexQuery(List.of(), List.of(), true, search.testedKeys))
+                                new VertexQuery(List.of(), List.of(), true, search.testedKeys),
+                                true)
                         .thenCompose(earlier -> {
                             boolean hasPhantom = IntStream.range(0, hits.size())
                                     .anyMatch(

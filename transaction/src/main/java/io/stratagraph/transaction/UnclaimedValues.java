@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -34,8 +35,8 @@ final class UnclaimedValues {
 
     private static final int READ_GROWTH_FACTOR = 8;
 
-    /** {@code value} of {@code vertex}, with its {@link IndexDefinition#encodeValueKey key} and the claims of the numbers that equal it after rounding. */
-    record StoredValue(ElementId vertex, Object value, byte[] key, List<ClaimKey> roundedClaims) {}
+    /** {@code value} of {@code vertex}, with its claim and those of the numbers that equal it after rounding. */
+    record StoredValue(ElementId vertex, Object value, ClaimKey claim, List<ClaimKey> roundedClaims) {}
 
     private final Snapshot snapshot;
     private final IndexDefinition index;
@@ -60,18 +61,24 @@ final class UnclaimedValues {
     static CompletableFuture<UnclaimedValues> selectValues(
             Snapshot snapshot, IndexDefinition index, List<byte[]> postings) {
         UnclaimedValues selection = new UnclaimedValues(snapshot, index, postings);
-        return snapshot.readClaims(postings.stream()
-                        .map(posting -> index.toClaimKey(Postings.getKey(posting)))
-                        .toList())
-                .thenCompose(owners -> {
-                    for (int i = 0; i < postings.size(); i++) {
-                        ElementId vertex = Postings.getVertexId(postings.get(i));
-                        if (!ClaimOwners.VERTICES.decode(owners.get(i)).contains(vertex)) {
-                            selection.firstPostingIndexes.putIfAbsent(vertex, i);
-                        }
-                    }
-                    return selection.readVertices(FIRST_READ_COUNT);
-                });
+        List<ClaimKey> claims = new ArrayList<>(postings.size());
+        List<Integer> postingIndexes = new ArrayList<>(postings.size());
+        for (int i = 0; i < postings.size(); i++) {
+            ClaimKey claim = index.findClaimOfKey(Postings.getKey(postings.get(i)));
+            if (claim != null) {
+                claims.add(claim);
+                postingIndexes.add(i);
+            }
+        }
+        return snapshot.readClaims(claims).thenCompose(owners -> {
+            for (int i = 0; i < claims.size(); i++) {
+                ElementId vertex = Postings.getVertexId(postings.get(postingIndexes.get(i)));
+                if (!ClaimOwners.VERTICES.decode(owners.get(i)).contains(vertex)) {
+                    selection.firstPostingIndexes.putIfAbsent(vertex, postingIndexes.get(i));
+                }
+            }
+            return selection.readVertices(FIRST_READ_COUNT);
+        });
     }
 
     List<StoredValue> getValues() {
@@ -88,7 +95,7 @@ final class UnclaimedValues {
             return CompletableFuture.completedFuture(this);
         }
         VertexQuery query = new VertexQuery(
-                IndexDefinition.listAcceptedLabels(List.of(index)), List.of(), true, List.of(index.property()));
+                IndexDefinition.listAcceptedLabels(List.of(index)), List.of(), true, index.properties());
         return snapshot.readLeadingVertices(
                         firstPostingIndexes.keySet().stream().limit(maxCount).toList(), query)
                 .thenCompose(vertices -> {
@@ -109,7 +116,7 @@ final class UnclaimedValues {
      */
     private boolean addValues(VertexRecord vertex, byte[] firstKey) {
         NavigableMap<byte[], List<Object>> valuesByKey = new TreeMap<>(Postings.ASCENDING);
-        for (PropertyValue property : vertex.getValues(index.property())) {
+        for (PropertyValue property : index.getValues(vertex.properties())) {
             if (index.findClaimKey(property.value()) != null) {
                 valuesByKey
                         .computeIfAbsent(index.encodeValueKey(property.value()), _ -> new ArrayList<>(1))
@@ -120,7 +127,11 @@ final class UnclaimedValues {
                 valuesByKey.tailMap(firstKey).entrySet()) {
             for (Object value : new LinkedHashSet<>(entry.getValue())) {
                 List<ClaimKey> roundedClaims = UniqueLookups.listRoundedClaims(index, value);
-                values.add(new StoredValue(vertex.id(), value, entry.getKey(), roundedClaims));
+                values.add(new StoredValue(
+                        vertex.id(),
+                        value,
+                        Objects.requireNonNull(index.findClaimOfKey(entry.getKey())),
+                        roundedClaims));
                 claimCount += 1 + roundedClaims.size();
                 claimBytes += entry.getKey().length + vertex.id().getByteCount();
             }

@@ -33,7 +33,7 @@ final class UniqueEdgeCheck {
         return testForVertices(reader, index).thenCompose(hasVertices -> {
             if (!hasVertices) {
                 throw StratagraphException.invalidRequest(
-                        ("An edge has the label and property of unique index=%s, but no vertex does. Indexes cover"
+                        ("An edge has the label and property of unique index=%s, but no vertex does. It covers"
                                         + " only vertices, so it would not make these edges unique: drop it"
                                         + " with `schema apply --allow-drop`, and supply edge ids instead")
                                 .formatted(index.getName()));
@@ -52,7 +52,7 @@ final class UniqueEdgeCheck {
             for (IndexDefinition index : transaction.getSchema().indexes()) {
                 if (index.unique()
                         && edge.key().label().equals(index.label())
-                        && edge.properties().containsKey(index.property())
+                        && edge.properties().keySet().containsAll(index.properties())
                         && index.isReadyAt(transaction.getTimestamp())
                         && !indexIdsWithVertices.contains(index.id())) {
                     return index;
@@ -65,7 +65,8 @@ final class UniqueEdgeCheck {
     /** Tries the first page of a scan before the index, so that a common label needs no index node. */
     private static CompletableFuture<Boolean> testForVertices(GraphReader reader, IndexDefinition index) {
         List<String> labels = List.of(index.label());
-        List<PropertyFilter> hasProperty = List.of(PropertyFilter.of(index.property(), Operator.EXISTS, true));
+        List<PropertyFilter> hasProperty =
+                List.of(PropertyFilter.of(index.properties().getFirst(), Operator.EXISTS, true));
         return reader.findVertices(new VertexQuery(labels, List.of(), true, List.of()), 1)
                 .thenCompose(page -> page.items().isEmpty()
                         ? reader.findVertices(new VertexQuery(labels, hasProperty, true, List.of()), 1)

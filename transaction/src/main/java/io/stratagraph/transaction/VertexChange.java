@@ -3,6 +3,7 @@ package io.stratagraph.transaction;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.schema.IndexDefinition;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,17 @@ final class VertexChange {
     /** Returns whether the transaction's view of the vertex is independent of the snapshot. */
     boolean hidesStored() {
         return dropsStored || createdLabel != null;
+    }
+
+    /** Returns whether it sets or removes a property of {@code index}, whatever the label. */
+    boolean writesPropertyOf(IndexDefinition index) {
+        List<String> keys = index.properties();
+        for (int position = 0; !index.coversEdges() && position < keys.size(); position++) {
+            if (properties.containsKey(keys.get(position))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean isDropped() {

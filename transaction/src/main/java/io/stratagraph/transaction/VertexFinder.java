@@ -12,6 +12,7 @@ import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.SearchCondition;
 import io.stratagraph.model.query.TermFilter;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.ElementType;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.runtime.Futures;
@@ -19,7 +20,6 @@ import io.stratagraph.transaction.read.Page;
 import io.stratagraph.transaction.read.Scan;
 import io.stratagraph.transaction.read.Snapshot;
 import io.stratagraph.transaction.search.IndexClient;
-import io.stratagraph.transaction.search.SearchCursor;
 import io.stratagraph.transaction.search.SearchOrder;
 import io.stratagraph.transaction.search.SearchPlan;
 import io.stratagraph.transaction.search.SearchPlanner;
@@ -33,7 +33,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,7 +49,6 @@ import org.jspecify.annotations.Nullable;
  * the vertices that it evaluates one by one. The caller registers the hits that it uses.
  */
 final class VertexFinder {
-    private static final int MAX_PAGE_SIZE = 4096;
 
     private final IndexClient indexClient;
     private final Snapshot snapshot;
@@ -109,20 +107,25 @@ final class VertexFinder {
                         : query.labels().getFirst();
             default -> null;
         };
-        if (label != null) {
-            for (PropertyFilter filter : query.filters()) {
-                for (IndexDefinition index : snapshot.getSchema().findIndexes(label, filter.key())) {
-                    List<ClaimKey> claims = index.isReadyAt(snapshot.getTimestamp())
-                            ? UniqueLookups.findClaimKeys(index, filter)
+        for (IndexDefinition index : snapshot.getSchema().indexes()) {
+            List<ClaimKey> claims =
+                    label != null && index.acceptsLabel(label) && index.isReadyAt(snapshot.getTimestamp())
+                            ? UniqueLookups.findClaimKeys(index, query.filters())
                             : null;
-                    if (claims != null) {
-                        return order == null ? new VertexSearch(query, null, claims, null) : null;
-                    }
-                }
+            if (claims != null) {
+                VertexSearch search = new VertexSearch(query, null, claims, null);
+                search.hasCompositeClaims = index.isComposite();
+                return order == null ? search : null;
             }
         }
         SearchPlan plan = SearchPlanner.plan(
-                snapshot.getSchema(), snapshot.getTimestamp(), label, query.filters(), order, isLimited);
+                snapshot.getSchema(),
+                snapshot.getTimestamp(),
+                ElementType.VERTEX,
+                label,
+                query.filters(),
+                order,
+                isLimited);
         return order == null || (plan != null && plan.isOrdered())
                 ? new VertexSearch(query, order == null ? null : order.property(), null, plan)
                 : null;
@@ -236,17 +239,24 @@ final class VertexFinder {
                 : reads.getSearches().trackOrderedPages(page, query, search.order, isolation);
     }
 
-    /** Scans the snapshot for the edges that have one of {@code labels}, or any if that is empty, and match {@code filters}. */
-    CompletableFuture<Page<EdgeRecord>> scanStoredEdges(List<String> labels, List<PropertyFilter> filters) {
-        ReadSet reads = Objects.requireNonNull(state).reads();
+    /** Runs {@code search} on the snapshot, without the transaction's writes. */
+    CompletableFuture<Page<EdgeRecord>> findStoredEdges(EdgeSearch search, int expectedCount) {
+        if (state == null) {
+            return search.findStored(indexClient, snapshot, expectedCount);
+        }
+        List<String> labels = search.labels;
+        List<PropertyFilter> filters = search.filters;
+        ReadSet reads = state.reads();
         Isolation isolation = reads.getIsolation();
         CompletableFuture<Page<EdgeRecord>> firstPage = isInteractive
                 ? SearchComparison.searchAndCompare(
-                                snapshot, source -> Scan.scanEdges(source, labels, filters), EdgeRecord::equals)
+                                snapshot,
+                                source -> search.findStored(indexClient, source, expectedCount),
+                                EdgeRecord::equals)
                         .thenCombine(
                                 new WrittenElementComparison(snapshot, state).compareEdges(labels, filters),
                                 (page, _) -> page)
-                : Scan.scanEdges(snapshot, labels, filters);
+                : search.findStored(indexClient, snapshot, expectedCount);
         return firstPage.thenApply(page ->
                 reads.getSearches().trackPages(page, new SearchCondition(true, labels, filters, null), isolation));
     }
@@ -262,7 +272,8 @@ final class VertexFinder {
         }
         // Which floats a number equals depends on its type, which an equality key does not keep.
         if (snapshot.getSchema().indexes().stream()
-                .anyMatch(index -> index.property().equals(key) && index.type() == IndexType.DOUBLE)) {
+                .anyMatch(index -> index.dependsOnVertexKey(key)
+                        && index.types().get(index.properties().indexOf(key)) == IndexType.DOUBLE)) {
             return CompletableFuture.completedFuture(null);
         }
         SnapshotCache cache = state.cache();
@@ -288,9 +299,9 @@ final class VertexFinder {
     /** Returns the vertices of the snapshot that have one of {@code values} in any spelling, from the postings. */
     CompletableFuture<List<VertexRecord>> findStoredOwners(IndexDefinition index, List<Object> values) {
         VertexQuery query = new VertexQuery(
-                IndexDefinition.listAcceptedLabels(List.of(index)), List.of(), true, List.of(index.property()));
+                IndexDefinition.listAcceptedLabels(List.of(index)), List.of(), true, index.properties());
         VertexSearch search = new VertexSearch(query, null, null, SearchPlanner.planOwnerSearch(index, values));
-        return findStored(snapshot, search, query, MAX_PAGE_SIZE)
+        return findStored(snapshot, search, query, IndexPages.MAX_PAGE_SIZE)
                 .thenCompose(page -> page.collectItems(Integer.MAX_VALUE));
     }
 
@@ -308,6 +319,11 @@ final class VertexFinder {
                     Set<ElementId> candidates = decodeOwners(owners);
                     claims.forEach(
                             claim -> candidates.addAll(writeState.writes().getClaimCandidates(claim)));
+                    if (search.hasCompositeClaims) {
+                        // The transaction may have given a vertex only some components of a composite value.
+                        candidates.addAll(
+                                writeState.writes().getWrittenValues().findCandidates(search.query.filters(), null));
+                    }
                     return testCandidates(writeState, candidates, search);
                 })
                 .thenApply(records -> Page.ofLast(removeNulls(records)));
@@ -350,27 +366,8 @@ final class VertexFinder {
         if (search.indexPlan == null) {
             return Scan.scanVertices(source, query);
         }
-        source.getCounters().countRoundTrip();
-        SearchCursor cursor = indexClient.openCursor(
-                search.indexPlan,
-                source.getTimestamp(),
-                query.propertyKeys(),
-                (ids, verification, readsAll) -> Futures.callSafely(() -> {
-                    source.getContext().throwIfCancelled();
-                    return readsAll
-                            ? source.readVertices(ids, verification)
-                            : source.readLeadingVertices(ids, verification);
-                }));
-        return readIndexPage(cursor, expectedCount, search.pageSizes);
-    }
-
-    private static CompletableFuture<Page<VertexRecord>> readIndexPage(
-            SearchCursor cursor, int expectedCount, IntUnaryOperator pageSizes) {
-        int pageSize = Math.clamp(expectedCount, 1, MAX_PAGE_SIZE);
-        return cursor.next(pageSize)
-                .thenApply(vertices -> vertices.isEmpty() || cursor.isExhausted()
-                        ? Page.ofLast(vertices)
-                        : new Page<>(vertices, () -> readIndexPage(cursor, pageSizes.applyAsInt(pageSize), pageSizes)));
+        return IndexPages.readFirstPage(
+                indexClient, source, search.indexPlan, query.propertyKeys(), expectedCount, search.pageSizes);
     }
 
     /** Returns a superset of the ids of the matches of {@code search}, which uses claims. A read-only transaction reads no vertex for it. */

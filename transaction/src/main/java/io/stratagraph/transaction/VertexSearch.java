@@ -23,6 +23,9 @@ public final class VertexSearch {
     /** The claims whose owners are all possible matches, or null if claims do not serve the search. */
     final @Nullable List<ClaimKey> claims;
 
+    /** Whether {@code claims} are of a composite index. */
+    boolean hasCompositeClaims;
+
     /** Null for a search by claims and for a scan. */
     final @Nullable SearchPlan indexPlan;
 
@@ -98,7 +101,7 @@ public final class VertexSearch {
             return parts.stream().map(VertexSearch::getDescription).collect(Collectors.joining(" and "));
         }
         if (indexPlan != null) {
-            return "index " + String.join(" or ", indexPlan.getIndexNames());
+            return indexPlan.getDescription();
         }
         return claims == null ? "scan" : "unique claim";
     }

@@ -40,7 +40,7 @@ final class WriteSet {
     /** The supplied ids of vertices that the transaction created and dropped again; they must still have been free. */
     private final List<ElementId> cancelledVertexIds = new ArrayList<>(0);
 
-    /** Every vertex to which the transaction gave the value of a claim, whatever its label; never pruned. */
+    /** Every vertex to which the transaction gave the value of a claim, whatever its label; never pruned. Of a composite value, it gave all components. */
     private final Map<ClaimKey, List<ElementId>> claimCandidates = new HashMap<>();
 
     /** The three tables hold exactly the first {@code indexedEdgeCount} entries of {@code edges}. */
@@ -93,18 +93,22 @@ final class WriteSet {
         List<PropertyValue> previous = change.properties.getOrDefault(key, List.of());
         size.chargeValues(key, previous, values);
         List<PropertyValue> newValues = AppendedValues.listNewValues(previous, values);
-        writtenValues.recordWrite(change.id, key, newValues);
+        writtenValues.recordWrite(change, key, newValues);
         if (values.isEmpty() && change.createdLabel != null) {
             change.properties.remove(key);
         } else {
             change.properties.put(key, values);
         }
         for (IndexDefinition index : schema.indexes()) {
-            if (index.type() == IndexType.TEXT && index.property().equals(key)) {
+            if (!index.dependsOnVertexKey(key)) {
+                continue;
+            }
+            if (index.isVertexIndexOfType(IndexType.TEXT)) {
                 size.chargeWords(change.id, newValues);
             }
-            if (index.unique() && index.property().equals(key)) {
-                for (ClaimKey claim : index.deriveClaimKeys(newValues)) {
+            if (index.unique()) {
+                for (ClaimKey claim :
+                        index.deriveClaimKeys(index.isComposite() ? index.getValues(change.properties) : newValues)) {
                     claimCandidates
                             .computeIfAbsent(claim, absent -> new ArrayList<>(1))
                             .add(change.id);

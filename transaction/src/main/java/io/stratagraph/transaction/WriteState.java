@@ -6,6 +6,7 @@ import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.ElementType;
 import io.stratagraph.model.schema.ExpiryRule;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.Schema;
@@ -31,9 +32,9 @@ record WriteState(SnapshotCache cache, WriteSet writes, ReadSet reads, AssumedVe
 
     private static VertexQuery createRemovalQuery(Schema schema) {
         Stream<String> uniqueKeys =
-                schema.indexes().stream().filter(IndexDefinition::unique).map(IndexDefinition::property);
+                schema.indexes().stream().filter(IndexDefinition::unique).flatMap(index -> index.properties().stream());
         Stream<String> expiryKeys =
-                schema.findExpiryRules(ExpiryRule.Element.VERTEX).stream().map(ExpiryRule::property);
+                schema.findExpiryRules(ElementType.VERTEX).stream().map(ExpiryRule::property);
         return new VertexQuery(
                 List.of(),
                 List.of(),

@@ -2,12 +2,13 @@ package io.stratagraph.transaction;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.PropertyValue;
-import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.ValuePredicate;
 import io.stratagraph.model.value.GremlinValues;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -40,38 +41,43 @@ final class WrittenValueIndex {
             }
         }
 
-        /** The result must not be modified. */
-        Set<ElementId> findCandidates(PropertyFilter filter) {
+        /** Returns sets, which must not be modified, whose union has every vertex that was given a value that passes {@code filter}. */
+        List<Set<ElementId>> findCandidates(PropertyFilter filter) {
             ValuePredicate predicate = filter.predicates().getFirst();
-            if (predicate.operator() != Operator.EQ && predicate.operator() != Operator.WITHIN) {
-                return allIds;
+            if (!UniqueLookups.testsEquality(predicate)) {
+                return List.of(allIds);
             }
-            Set<ElementId> ids = new LinkedHashSet<>(idsWithOtherValues);
-            for (Object operand : predicate.operator() == Operator.EQ
-                    ? List.of(predicate.operand())
-                    : (Collection<?>) predicate.operand()) {
+            List<Set<ElementId>> sets = new ArrayList<>(List.of(idsWithOtherValues));
+            for (Object operand : UniqueLookups.getOperands(predicate)) {
                 Object equalityKey = GremlinValues.findEqualityKey(operand);
                 if (equalityKey == null) {
-                    return allIds;
+                    return List.of(allIds);
                 }
-                ids.addAll(idsByValue.getOrDefault(equalityKey, Set.of()));
+                sets.add(idsByValue.getOrDefault(equalityKey, Set.of()));
             }
-            return ids;
+            return sets;
+        }
+    }
+
+    /** The tables of one key. */
+    private record Tables(Table created, Table stored) {
+        void addValues(VertexChange change, List<PropertyValue> values) {
+            (change.createdLabel == null ? stored : created).addValues(change.id, values);
         }
     }
 
     private final Collection<VertexChange> changes;
-    private final Map<String, Table> tablesByKey = new HashMap<>();
+    private final Map<String, Tables> tablesByKey = new HashMap<>();
 
     /** {@code changes} is a live view of the transaction's vertex changes. */
     WrittenValueIndex(Collection<VertexChange> changes) {
         this.changes = changes;
     }
 
-    void recordWrite(ElementId id, String key, List<PropertyValue> values) {
-        Table table = tablesByKey.isEmpty() ? null : tablesByKey.get(key);
-        if (table != null) {
-            table.addValues(id, values);
+    void recordWrite(VertexChange change, String key, List<PropertyValue> values) {
+        Tables tables = tablesByKey.isEmpty() ? null : tablesByKey.get(key);
+        if (tables != null) {
+            tables.addValues(change, values);
         }
     }
 
@@ -81,25 +87,31 @@ final class WrittenValueIndex {
         if (filters.isEmpty()) {
             changes.forEach(change -> ids.add(change.id));
         }
+        // A created vertex has only written values, so the filter with the fewest of them finds it.
+        filters.stream()
+                .map(filter -> getTables(filter.key()).created.findCandidates(filter))
+                .min(Comparator.comparingLong(
+                        sets -> sets.stream().mapToLong(Set::size).sum()))
+                .ifPresent(sets -> sets.forEach(ids::addAll));
         for (PropertyFilter filter : filters) {
-            ids.addAll(getTable(filter.key()).findCandidates(filter));
+            getTables(filter.key()).stored.findCandidates(filter).forEach(ids::addAll);
         }
         if (order != null) {
-            ids.addAll(getTable(order.key()).allIds);
+            ids.addAll(getTables(order.key()).stored.allIds);
         }
         return ids;
     }
 
-    private Table getTable(String key) {
+    private Tables getTables(String key) {
         return tablesByKey.computeIfAbsent(key, _ -> {
-            Table table = new Table();
+            Tables tables = new Tables(new Table(), new Table());
             for (VertexChange change : changes) {
                 List<PropertyValue> values = change.properties.get(key);
                 if (values != null) {
-                    table.addValues(change.id, values);
+                    tables.addValues(change, values);
                 }
             }
-            return table;
+            return tables;
         });
     }
 }

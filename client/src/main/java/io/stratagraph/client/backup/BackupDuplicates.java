@@ -89,6 +89,6 @@ final class BackupDuplicates {
     private Stream<ClaimKey> deriveClaimKeys(VertexRecord vertex) {
         return indexes.stream()
                 .filter(index -> index.unique() && index.acceptsLabel(vertex.label()))
-                .flatMap(index -> index.deriveClaimKeys(vertex.getValues(index.property())).stream());
+                .flatMap(index -> index.computeClaimKeys(vertex).stream());
     }
 }

@@ -6,7 +6,6 @@ import io.stratagraph.model.CommandException;
 import io.stratagraph.model.schema.DurationText;
 import io.stratagraph.model.schema.ExpiryRule;
 import io.stratagraph.model.schema.FeedConfig;
-import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.admin.AdminMethod;
@@ -107,12 +106,10 @@ public final class SchemaClient {
     private void checkReady(SchemaSpec spec) {
         SchemaReport schema = Retries.callWithRetries(this::show);
         for (SchemaSpec.Index index : spec.indexes()) {
-            SchemaReport.Index expected = new SchemaReport.Index(
-                    index.label(), index.property(), index.type().getName(), index.unique(), SchemaReport.Index.READY);
-            if (!schema.indexes().contains(expected)) {
+            if (!schema.indexes().contains(SchemaReport.Index.of(index, SchemaReport.Index.READY))) {
                 throw new CommandException(
                         "index=%s was dropped while it was being built; apply the schema again to see why"
-                                .formatted(IndexDefinition.formatName(index.label(), index.property())));
+                                .formatted(index.scope().getName()));
             }
         }
     }

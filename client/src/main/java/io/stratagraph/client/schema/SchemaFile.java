@@ -5,9 +5,11 @@ import io.stratagraph.model.CommandException;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.schema.DurationText;
 import io.stratagraph.model.schema.EdgeOrder;
+import io.stratagraph.model.schema.ElementType;
 import io.stratagraph.model.schema.ExpiryRule;
 import io.stratagraph.model.schema.FeedConfig;
 import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.IndexScope;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.admin.SchemaReport;
@@ -21,6 +23,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +45,9 @@ public final class SchemaFile {
     private static final String AFTER = "after";
     private static final String LABEL = "label";
     private static final String PROPERTY = "property";
+    private static final String PROPERTIES = "properties";
     private static final String TYPE = "type";
+    private static final String TYPES = "types";
     private static final String UNIQUE = "unique";
 
     /** The names that YAML reads as strings without quotes. */
@@ -110,12 +115,12 @@ public final class SchemaFile {
     public static String format(SchemaReport schema) {
         StringBuilder text = new StringBuilder(INDEXES + (schema.indexes().isEmpty() ? ": []\n" : ":\n"));
         for (SchemaReport.Index index : schema.indexes()) {
-            text.append("  %s- {%sproperty: %s, type: %s%s}%s\n"
+            text.append("  %s- {%s%s%s%s}%s\n"
                     .formatted(
                             isOutgoing(index, schema.indexes()) ? "# " : "",
+                            index.element() == null ? "" : "element: " + index.element() + ", ",
                             index.label().isEmpty() ? "" : "label: " + quoteName(index.label()) + ", ",
-                            quoteName(index.property()),
-                            index.type(),
+                            formatComponents(index),
                             index.unique() ? ", unique: true" : "",
                             index.state().equals(SchemaReport.Index.READY) ? "" : "    # " + index.state()));
         }
@@ -141,14 +146,24 @@ public final class SchemaFile {
         return text.toString();
     }
 
+    private static String formatComponents(SchemaReport.Index index) {
+        return index.property() != null
+                ? "property: %s, type: %s".formatted(quoteName(index.property()), index.type())
+                : "properties: %s, types: %s"
+                        .formatted(
+                                Objects.requireNonNull(index.properties()).stream()
+                                        .map(SchemaFile::quoteName)
+                                        .toList(),
+                                index.types());
+    }
+
     /** Returns whether {@code index} is being dropped or replaced, so that it is no part of the requested schema. */
     private static boolean isOutgoing(SchemaReport.Index index, List<SchemaReport.Index> indexes) {
         return index.state().equals(SchemaReport.Index.DROPPING)
                 || (index.state().equals(SchemaReport.Index.READY)
                         && indexes.stream()
                                 .anyMatch(other -> other.state().equals(SchemaReport.Index.BUILDING)
-                                        && other.label().equals(index.label())
-                                        && other.property().equals(index.property())));
+                                        && other.hasSameScope(index)));
     }
 
     private static String quoteName(String name) {
@@ -175,16 +190,26 @@ public final class SchemaFile {
     }
 
     private static SchemaSpec.Index parseIndex(Object node, String location) {
-        Map<?, ?> entry = checkKeys(node, location, List.of(LABEL, PROPERTY, TYPE, UNIQUE));
+        Map<?, ?> entry = checkKeys(node, location, List.of(ELEMENT, LABEL, PROPERTY, TYPE, PROPERTIES, TYPES, UNIQUE));
         Object unique = entry.get(UNIQUE);
         if (entry.containsKey(UNIQUE) && !(unique instanceof Boolean)) {
             throw StratagraphException.invalidRequest(
                     "%s has unique=%s; expected true or false".formatted(location, describeValue(unique)));
         }
-        return new SchemaSpec.Index(
+        boolean hasLists = entry.containsKey(PROPERTIES) || entry.containsKey(TYPES);
+        if (hasLists && (entry.containsKey(PROPERTY) || entry.containsKey(TYPE))) {
+            throw StratagraphException.invalidRequest(
+                    "%s must have either 'property' and 'type', or the lists 'properties' and 'types'"
+                            .formatted(location));
+        }
+        IndexScope scope = new IndexScope(
+                entry.containsKey(ELEMENT) ? parseElement(entry, location) : ElementType.VERTEX,
                 entry.containsKey(LABEL) ? getName(entry, LABEL, location) : IndexDefinition.ANY_LABEL,
-                getName(entry, PROPERTY, location),
-                parseType(getName(entry, TYPE, location), location),
+                hasLists ? getNames(entry, PROPERTIES, location) : List.of(getName(entry, PROPERTY, location)));
+        List<String> typeNames = hasLists ? getNames(entry, TYPES, location) : List.of(getName(entry, TYPE, location));
+        return new SchemaSpec.Index(
+                scope,
+                typeNames.stream().map(name -> parseType(name, location)).toList(),
                 unique instanceof Boolean isUnique && isUnique);
     }
 
@@ -195,15 +220,19 @@ public final class SchemaFile {
 
     private static ExpiryRule parseExpiryRule(Object node, String location) {
         Map<?, ?> entry = checkKeys(node, location, List.of(ELEMENT, LABEL, PROPERTY, AFTER));
+        ElementType element = parseElement(entry, location);
+        long afterSeconds = getSeconds(entry, AFTER, location);
+        return new ExpiryRule(
+                element, getName(entry, LABEL, location), getName(entry, PROPERTY, location), afterSeconds);
+    }
+
+    private static ElementType parseElement(Map<?, ?> entry, String location) {
         String elementName = getName(entry, ELEMENT, location);
-        ExpiryRule.Element element = Arrays.stream(ExpiryRule.Element.values())
+        return Arrays.stream(ElementType.values())
                 .filter(candidate -> candidate.getName().equals(elementName))
                 .findFirst()
                 .orElseThrow(() -> StratagraphException.invalidRequest(
                         "%s has element='%s'; expected vertex or edge".formatted(location, elementName)));
-        long afterSeconds = getSeconds(entry, AFTER, location);
-        return new ExpiryRule(
-                element, getName(entry, LABEL, location), getName(entry, PROPERTY, location), afterSeconds);
     }
 
     private static @Nullable FeedConfig parseFeed(Map<?, ?> root) {
@@ -234,13 +263,29 @@ public final class SchemaFile {
     }
 
     private static String getName(Map<?, ?> entry, String key, String location) {
+        return checkName(getRequiredValue(entry, key, location), key, location);
+    }
+
+    private static List<String> getNames(Map<?, ?> entry, String key, String location) {
+        if (!(getRequiredValue(entry, key, location) instanceof List<?> names) || names.isEmpty()) {
+            throw StratagraphException.invalidRequest("%s has %s=%s; expected a list of names, such as [a, b]"
+                    .formatted(location, key, describeValue(entry.get(key))));
+        }
+        return names.stream().map(name -> checkName(name, key, location)).toList();
+    }
+
+    private static @Nullable Object getRequiredValue(Map<?, ?> entry, String key, String location) {
         if (!entry.containsKey(key)) {
             throw StratagraphException.invalidRequest("%s lacks '%s'".formatted(location, key));
         }
-        if (!(entry.get(key) instanceof String name) || name.isEmpty()) {
+        return entry.get(key);
+    }
+
+    private static String checkName(@Nullable Object value, String key, String location) {
+        if (!(value instanceof String name) || name.isEmpty()) {
             throw StratagraphException.invalidRequest(
                     "%s has %s=%s; expected a name, in quotes if YAML reads it as another type"
-                            .formatted(location, key, describeValue(entry.get(key))));
+                            .formatted(location, key, describeValue(value)));
         }
         return name;
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.model.CommandException;
 import io.stratagraph.model.schema.EdgeOrder;
+import io.stratagraph.model.schema.ElementType;
 import io.stratagraph.model.schema.ExpiryRule;
 import io.stratagraph.model.schema.FeedConfig;
 import io.stratagraph.model.schema.IndexType;
@@ -41,9 +42,9 @@ class SchemaFileTest {
         String text = SchemaFile.format(new SchemaReport(
                 1,
                 List.of(
-                        new SchemaReport.Index("account", "email", "string", false, "ready"),
-                        new SchemaReport.Index("account", "email", "string", true, "building"),
-                        new SchemaReport.Index("account", "phone", "string", true, "dropping")),
+                        new SchemaReport.Index(null, "account", "email", "string", null, null, false, "ready"),
+                        new SchemaReport.Index(null, "account", "email", "string", null, null, true, "building"),
+                        new SchemaReport.Index(null, "account", "phone", "string", null, null, true, "dropping")),
                 List.of(),
                 List.of(),
                 null,
@@ -108,8 +109,8 @@ class SchemaFileTest {
                                 new SchemaSpec.Index("account", "email", IndexType.STRING, true)),
                         List.of(new EdgeOrder("paid", "created_at")),
                         List.of(
-                                new ExpiryRule(ExpiryRule.Element.EDGE, "paid", "created_at", 60),
-                                new ExpiryRule(ExpiryRule.Element.VERTEX, "account", "created_at", 60))));
+                                new ExpiryRule(ElementType.EDGE, "paid", "created_at", 60),
+                                new ExpiryRule(ElementType.VERTEX, "account", "created_at", 60))));
     }
 
     @Test
@@ -159,8 +160,8 @@ class SchemaFileTest {
         SchemaReport report = new SchemaReport(
                 1,
                 List.of(
-                        new SchemaReport.Index(name, name, "ip", false, "building"),
-                        new SchemaReport.Index("", name, "long", true, "ready")),
+                        new SchemaReport.Index(null, name, name, "ip", null, null, false, "building"),
+                        new SchemaReport.Index(null, "", name, "long", null, null, true, "ready")),
                 List.of(new EdgeOrder(name, name)),
                 List.of(
                         new SchemaReport.Expiry("edge", name, name, "90d"),
@@ -175,8 +176,8 @@ class SchemaFileTest {
                                 new SchemaSpec.Index("", name, IndexType.LONG, true)),
                         report.edgeOrder(),
                         List.of(
-                                new ExpiryRule(ExpiryRule.Element.EDGE, name, name, 90 * 86_400),
-                                new ExpiryRule(ExpiryRule.Element.VERTEX, name, name, 61 * 60))));
+                                new ExpiryRule(ElementType.EDGE, name, name, 90 * 86_400),
+                                new ExpiryRule(ElementType.VERTEX, name, name, 61 * 60))));
     }
 
     @ParameterizedTest

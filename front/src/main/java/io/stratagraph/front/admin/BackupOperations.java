@@ -98,7 +98,7 @@ public final class BackupOperations {
         List<IndexDefinition> indexes = new ArrayList<>(schema.indexes());
         indexes.removeIf(index -> !index.isReadyAt(timestamp));
         for (IndexDefinition dropping : schema.listNeededDroppingIndexes()) {
-            Predicate<IndexDefinition> isVersion = index -> index.covers(dropping.label(), dropping.property());
+            Predicate<IndexDefinition> isVersion = index -> index.scope().equals(dropping.scope());
             indexes.removeIf(isVersion.and(index -> !index.unique()));
             if (indexes.stream().noneMatch(isVersion)) {
                 indexes.add(dropping);

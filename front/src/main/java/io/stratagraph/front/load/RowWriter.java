@@ -143,9 +143,10 @@ record RowWriter(GraphTransaction transaction, long maxUniqueValueCount) {
         long valueCount = 0;
         for (IndexDefinition index : transaction.getSchema().indexes()) {
             if (index.unique() && index.acceptsLabel(vertex.label())) {
-                int storedCount =
-                        stored == null ? 0 : stored.getValues(index.property()).size();
-                valueCount += Math.max(0, vertex.getValues(index.property()).size() - storedCount);
+                int storedCount = stored == null
+                        ? 0
+                        : index.getValues(stored.properties()).size();
+                valueCount += Math.max(0, index.getValues(vertex.properties()).size() - storedCount);
             }
         }
         if (valueCount > maxUniqueValueCount) {

@@ -7,6 +7,7 @@ import io.stratagraph.model.ElementId;
  *
  * <p>Invariant: for one posting, log order is version order, so the record with the highest position wins.
  *
+ * @param vertexId in an index on edges, the id that {@link IndexedEdges} gives the edge
  * @param key in the format of {@code IndexKeys}
  * @param timestamp the commit timestamp from which the posting has this state
  */

@@ -4,6 +4,7 @@ import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.typed.ValueCodec;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,15 @@ public record PropertyValue(Object value, @Nullable Object id, Map<String, Objec
 
     public static PropertyValue of(Object value) {
         return new PropertyValue(value, null, Map.of());
+    }
+
+    /** Returns the {@link #value} of each of {@code properties}. */
+    public static List<Object> unwrapValues(List<PropertyValue> properties) {
+        List<Object> values = new ArrayList<>(properties.size());
+        for (PropertyValue property : properties) {
+            values.add(property.value());
+        }
+        return values;
     }
 
     /** Reads one property value and returns its {@link #value}. */

@@ -2,6 +2,7 @@ package io.stratagraph.model.query;
 
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.schema.ElementType;
 import io.stratagraph.model.schema.ExpiryRule;
 import io.stratagraph.model.value.Dates;
 import java.util.List;
@@ -33,7 +34,7 @@ public final class ExpiryPredicates {
     /** Returns whether {@code rule} covers {@code vertex}, and its property has values, all of them expired. */
     public static boolean isExpiredVertex(ExpiryRule rule, VertexRecord vertex, long nowMillis) {
         List<PropertyValue> values = vertex.getValues(rule.property());
-        return rule.element() == ExpiryRule.Element.VERTEX
+        return rule.element() == ElementType.VERTEX
                 && rule.label().equals(vertex.label())
                 && !values.isEmpty()
                 && values.stream().allMatch(value -> isExpiredValue(rule, value.value(), nowMillis));

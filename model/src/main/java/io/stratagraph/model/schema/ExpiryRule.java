@@ -1,22 +1,11 @@
 package io.stratagraph.model.schema;
 
 import io.stratagraph.model.StratagraphException;
-import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 
 /** Removes each vertex or edge with {@code label} once the time in its {@code property} is {@code afterSeconds} in the past. */
-public record ExpiryRule(Element element, String label, String property, long afterSeconds) {
+public record ExpiryRule(ElementType element, String label, String property, long afterSeconds) {
     public static final long MAX_AFTER_DAYS = 365_000;
-
-    /** What a rule removes. The ordinal is stored. */
-    public enum Element {
-        VERTEX,
-        EDGE;
-
-        public String getName() {
-            return name().toLowerCase(Locale.ROOT);
-        }
-    }
 
     public ExpiryRule {
         if (afterSeconds < 0 || afterSeconds > TimeUnit.DAYS.toSeconds(MAX_AFTER_DAYS)) {

@@ -5,6 +5,9 @@ import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.MalformedDataException;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * The byte format of index keys: a tag byte and a payload. It is stored in postings, intent records and unique claims.
@@ -18,6 +21,9 @@ public final class IndexKeys {
     /** The property has a value that does not fit the index's type, written before the index was added. */
     public static final int TYPE_MISMATCH = 0x02;
 
+    /** Within a {@link #COMPOSITE} key, a component that the element lacks. */
+    public static final int ABSENT = 0x03;
+
     public static final int BOOLEAN = 0x10;
     public static final int LONG = 0x11;
     public static final int DOUBLE = 0x12;
@@ -26,12 +32,16 @@ public final class IndexKeys {
     /** A {@code java.util.Date} in {@link KeyFormat#LITERAL}. */
     public static final int DATE = 0x15;
 
+    /** One byte with the number of components follows, and then the key of each. */
+    public static final int COMPOSITE = 0x16;
+
     /** Tags from here on mark terms that are derived from a value. */
     public static final int IPV4 = 0x20;
 
     public static final int IPV6 = 0x21;
     public static final int WORD = 0x22;
 
+    private static final int COMPOSITE_HEADER_LENGTH = 2;
     private static final int STRING_TERMINATOR = 0;
     private static final int MAX_ONE_BYTE_CHAR = 0x7E;
     private static final int MAX_TWO_BYTE_CHAR = 0x1FFF;
@@ -123,22 +133,51 @@ public final class IndexKeys {
         return value.toString();
     }
 
+    /** Returns the bytes with which exactly the keys of {@code componentCount} components that start with {@code leadingKeys} begin. */
+    public static byte[] encodeComposite(int componentCount, List<byte[]> leadingKeys) {
+        ByteWriter writer = new ByteWriter();
+        writer.writeByte(COMPOSITE);
+        writer.writeByte(componentCount);
+        leadingKeys.forEach(writer::writeRaw);
+        return writer.toByteArray();
+    }
+
+    /** Returns the keys of the components of the {@link #COMPOSITE} key with which {@code bytes} begin. */
+    static List<byte[]> splitComposite(byte[] bytes) {
+        List<byte[]> keys = new ArrayList<>(bytes[1]);
+        for (int start = COMPOSITE_HEADER_LENGTH; keys.size() < bytes[1]; start += keys.getLast().length) {
+            keys.add(Arrays.copyOfRange(bytes, start, findKeyEnd(bytes, start)));
+        }
+        return keys;
+    }
+
     /** Returns the length of the key with which {@code bytes} begin. */
     public static int getKeyLength(byte[] bytes) {
-        return switch (bytes[0]) {
-            case MULTI_VALUED, TYPE_MISMATCH -> 1;
-            case BOOLEAN -> 2;
-            case IPV4 -> 1 + Integer.BYTES;
-            case LONG, DOUBLE, DATE -> 1 + Long.BYTES;
-            case DATE_TIME, IPV6 -> 1 + 2 * Long.BYTES;
+        return findKeyEnd(bytes, 0);
+    }
+
+    private static int findKeyEnd(byte[] bytes, int start) {
+        return switch (bytes[start]) {
+            case MULTI_VALUED, TYPE_MISMATCH, ABSENT -> start + 1;
+            case BOOLEAN -> start + 2;
+            case IPV4 -> start + 1 + Integer.BYTES;
+            case LONG, DOUBLE, DATE -> start + 1 + Long.BYTES;
+            case DATE_TIME, IPV6 -> start + 1 + 2 * Long.BYTES;
             case STRING, WORD -> {
-                int position = 1;
+                int position = start + 1;
                 while (bytes[position] != STRING_TERMINATOR) {
                     position++;
                 }
                 yield position + 1;
             }
-            default -> throw new MalformedDataException("Unknown index key tag=" + bytes[0]);
+            case COMPOSITE -> {
+                int position = start + COMPOSITE_HEADER_LENGTH;
+                for (int remaining = bytes[start + 1]; remaining > 0; remaining--) {
+                    position = findKeyEnd(bytes, position);
+                }
+                yield position;
+            }
+            default -> throw new MalformedDataException("Unknown index key tag=" + bytes[start]);
         };
     }
 

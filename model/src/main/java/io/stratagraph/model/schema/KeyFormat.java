@@ -50,11 +50,11 @@ public enum KeyFormat {
         };
     }
 
-    /** Returns the bytes that a unique index claims for {@code value}, which must fit. */
-    byte[] encodeClaim(IndexType type, Object value) {
+    /** Returns the bytes that a unique index claims for the fitting value whose key is {@code key}. */
+    byte[] convertToClaim(IndexType type, byte[] key) {
         return this == CANONICAL && type == IndexType.IP
-                ? IndexKeys.encodeAddress(Objects.requireNonNull(IpAddresses.parse((String) value)))
-                : encodeKey(type, value);
+                ? IndexKeys.encodeAddress(Objects.requireNonNull(IpAddresses.parse(IndexKeys.decodeString(key))))
+                : key;
     }
 
     /** Emits the keys that {@code value} has besides {@link #encodeKey}, possibly with repeats. */

@@ -52,36 +52,43 @@ public record Schema(
         this(version, nextIndexId, indexes, edgeOrders, expiryRules, null);
     }
 
-    public List<ExpiryRule> findExpiryRules(ExpiryRule.Element element) {
+    public List<ExpiryRule> findExpiryRules(ElementType element) {
         return expiryRules.stream().filter(rule -> rule.element() == element).toList();
     }
 
-    /** Returns the index with exactly {@code label} and {@code property} that reads use, once it is ready. */
-    public @Nullable IndexDefinition findIndex(String label, String property) {
+    /** Returns the index with {@code scope} that reads use, once it is ready. */
+    public @Nullable IndexDefinition findIndex(IndexScope scope) {
         for (IndexDefinition index : indexes) {
-            if (index.covers(label, property)) {
+            if (index.scope().equals(scope)) {
                 return index;
             }
         }
         return null;
     }
 
-    /** Returns the indexes with exactly {@code label} and {@code property}: a ready one, its building replacement, and dropping ones. */
-    public List<IndexDefinition> findIndexVersions(String label, String property) {
-        return indexes.stream().filter(index -> index.covers(label, property)).toList();
+    /** Returns the indexes with {@code scope}: a ready one, its building replacement, and dropping ones. */
+    public List<IndexDefinition> findIndexVersions(IndexScope scope) {
+        return indexes.stream().filter(index -> index.scope().equals(scope)).toList();
     }
 
-    /** Returns the indexes that a write to a vertex with {@code label} must maintain, in any state, with those on any label. */
+    /** Returns the indexes that a write of {@code property} to a vertex with {@code label} must maintain, in any state, with those on any label. */
     public List<IndexDefinition> findIndexes(String label, String property) {
         List<IndexDefinition> found = List.of();
         for (IndexDefinition index : indexes) {
-            if (index.property().equals(property) && index.acceptsLabel(label)) {
+            if (index.dependsOnVertexKey(property) && index.acceptsLabel(label)) {
                 found = found.isEmpty()
                         ? List.of(index)
                         : Stream.concat(found.stream(), Stream.of(index)).toList();
             }
         }
         return found;
+    }
+
+    /** Returns the indexes on {@code element}, in any state. */
+    public List<IndexDefinition> listIndexes(ElementType element) {
+        return indexes.stream()
+                .filter(index -> index.scope().element() == element)
+                .toList();
     }
 
     /** Returns the dropping indexes that keep values unique until a building index does, the latest drop first. */
@@ -134,7 +141,7 @@ public record Schema(
                 upgraded.add(SchemaSpec.Index.of(index).createBuildingIndex(newId++));
             } else if (index.needsRebuild()) {
                 upgraded.add(index);
-                if (findIndexVersions(index.label(), index.property()).stream().noneMatch(this::isRebuild)) {
+                if (findIndexVersions(index.scope()).stream().noneMatch(this::isRebuild)) {
                     upgraded.add(SchemaSpec.Index.of(index).createBuildingIndex(newId++));
                 }
             } else {
@@ -148,7 +155,7 @@ public record Schema(
 
     /** Returns whether {@code index} is being built to replace a ready index that differs only in its key format. */
     public boolean isRebuild(IndexDefinition index) {
-        IndexDefinition serving = index.isBuilding() ? findIndex(index.label(), index.property()) : null;
+        IndexDefinition serving = index.isBuilding() ? findIndex(index.scope()) : null;
         return serving != null
                 && !serving.isBuilding()
                 && serving.needsRebuild()

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record SchemaSpec(
         List<Index> indexes, List<EdgeOrder> edgeOrders, List<ExpiryRule> expiryRules, long feedRetentionSeconds) {
     public static final int MAX_INDEX_COUNT = 256;
+    public static final int MAX_COMPONENT_COUNT = 8;
     public static final int MAX_EXPIRY_RULE_COUNT = 256;
 
     private static final Codec<Entries> ENTRIES_CODEC = Codecs.forType(Entries.class);
@@ -43,13 +44,41 @@ public record SchemaSpec(
     private record Entries(List<Index> indexes, List<EdgeOrder> edgeOrders, List<ExpiryRule> expiryRules) {}
 
     /** An index without the id and state that the cluster gives it. */
-    public record Index(String label, String property, IndexType type, boolean unique) {
+    public record Index(IndexScope scope, List<IndexType> types, boolean unique) {
+        public static final Codec<Index> CODEC = Codec.of(IndexCodecs::writeEntry, IndexCodecs::readEntry);
+
+        /** Creates an index on one property of vertices. */
+        public Index(String label, String property, IndexType type, boolean unique) {
+            this(IndexScope.ofVertexProperty(label, property), List.of(type), unique);
+        }
+
         public static Index of(IndexDefinition definition) {
-            return new Index(definition.label(), definition.property(), definition.type(), definition.unique());
+            return new Index(definition.scope(), definition.types(), definition.unique());
         }
 
         IndexDefinition createBuildingIndex(int id) {
-            return new IndexDefinition(id, label, property, type, unique, IndexDefinition.BUILDING);
+            return new IndexDefinition(id, scope, types, unique, KeyFormat.CANONICAL, IndexDefinition.BUILDING);
+        }
+
+        private void checkDefinition() {
+            List<String> properties = scope.properties();
+            properties.forEach(property -> checkNames(scope.label(), property));
+            String problem = null;
+            if (properties.isEmpty() || properties.size() > MAX_COMPONENT_COUNT) {
+                problem = "has propertyCount=%d; expected 1 to %d".formatted(properties.size(), MAX_COMPONENT_COUNT);
+            } else if (types.size() != properties.size()) {
+                problem = "has propertyCount=%d and typeCount=%d; expected one type per property"
+                        .formatted(properties.size(), types.size());
+            } else if (new HashSet<>(properties).size() < properties.size()) {
+                problem = "names a property twice";
+            } else if (!scope.isVertexProperty() && types.contains(IndexType.TEXT)) {
+                problem = "has type=text, which only an index on one property of vertices can have; use string";
+            } else if (unique && scope.element() == ElementType.EDGE) {
+                problem = "is unique, which an index on edges cannot be; to make edges unique, supply their ids";
+            }
+            if (problem != null) {
+                throw StratagraphException.invalidRequest("index=%s %s".formatted(scope.getName(), problem));
+            }
         }
     }
 
@@ -67,18 +96,20 @@ public record SchemaSpec(
         // The manifest of a backup by release 0.1.0 lacks this field.
         expiryRules = Objects.requireNonNullElse(expiryRules, List.of());
         checkExpiryRules(expiryRules);
-        indexes.forEach(index -> checkNames(index.label(), index.property()));
+        indexes.forEach(Index::checkDefinition);
         edgeOrders.forEach(order -> checkNames(order.label(), order.property()));
         expiryRules.forEach(rule -> checkNames(rule.label(), rule.property()));
         if (indexes.size() > MAX_INDEX_COUNT) {
             throw StratagraphException.invalidRequest(
                     "indexCount=%d exceeds maxIndexCount=%d".formatted(indexes.size(), MAX_INDEX_COUNT));
         }
-        Set<List<String>> indexedProperties = new HashSet<>();
+        Set<IndexScope> scopes = new HashSet<>();
         for (Index index : indexes) {
-            if (!indexedProperties.add(List.of(index.label(), index.property()))) {
+            if (!scopes.add(index.scope())) {
                 throw StratagraphException.invalidRequest("label=%s, property=%s has two indexes; it can have one"
-                        .formatted(index.label(), index.property()));
+                        .formatted(
+                                index.scope().label(),
+                                IndexScope.formatComponents(index.scope().properties())));
             }
         }
         Set<String> orderedLabels = new HashSet<>();
@@ -104,7 +135,7 @@ public record SchemaSpec(
         List<Index> allIndexes = new ArrayList<>(indexes);
         // A replacement follows the index that it replaces, and takes precedence.
         for (IndexDefinition existing : schema.indexes().reversed()) {
-            if (allIndexes.stream().noneMatch(index -> existing.covers(index.label(), index.property()))) {
+            if (allIndexes.stream().noneMatch(index -> existing.scope().equals(index.scope()))) {
                 allIndexes.add(Index.of(existing));
             }
         }
@@ -146,7 +177,7 @@ public record SchemaSpec(
 
     private boolean isBeingReplaced(IndexDefinition existing) {
         return !existing.isBuilding()
-                && indexes.stream().anyMatch(index -> existing.covers(index.label(), index.property()));
+                && indexes.stream().anyMatch(index -> existing.scope().equals(index.scope()));
     }
 
     private static void checkNames(String label, String property) {

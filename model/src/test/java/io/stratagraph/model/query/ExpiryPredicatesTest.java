@@ -2,13 +2,14 @@ package io.stratagraph.model.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stratagraph.model.schema.ElementType;
 import io.stratagraph.model.schema.ExpiryRule;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ExpiryPredicatesTest {
-    private static final ExpiryRule RULE = new ExpiryRule(ExpiryRule.Element.EDGE, "paid", "created_at", 100);
+    private static final ExpiryRule RULE = new ExpiryRule(ElementType.EDGE, "paid", "created_at", 100);
 
     @ParameterizedTest
     @CsvSource({

@@ -20,8 +20,8 @@ class FeedConfigTest {
 
     @Test
     void encodesAFeedBesideExpiryRules() {
-        SchemaSpec spec = new SchemaSpec(
-                List.of(), List.of(), List.of(new ExpiryRule(ExpiryRule.Element.EDGE, "paid", "at", 5)), 9);
+        SchemaSpec spec =
+                new SchemaSpec(List.of(), List.of(), List.of(new ExpiryRule(ElementType.EDGE, "paid", "at", 5)), 9);
         Schema schema = spec.applyTo(Schema.EMPTY);
 
         assertThat(SchemaSpec.CODEC.fromBytes(SchemaSpec.CODEC.toBytes(spec))).isEqualTo(spec);

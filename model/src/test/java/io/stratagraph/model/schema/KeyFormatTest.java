@@ -86,7 +86,8 @@ class KeyFormatTest {
 
     @Test
     void readsAndUpgradesSchemaOfFirstRelease() {
-        IndexDefinition dates = new IndexDefinition(1, "l", "a", IndexType.DATETIME, true, KeyFormat.LITERAL, 500);
+        IndexDefinition dates = new IndexDefinition(
+                1, IndexScope.ofVertexProperty("l", "a"), List.of(IndexType.DATETIME), true, KeyFormat.LITERAL, 500);
         Schema stored = SCHEMA_CODEC.fromBytes(HexFormat.of().parseHex(STORED_SCHEMA));
 
         Schema upgraded = stored.upgradeKeyFormats();
@@ -106,7 +107,7 @@ class KeyFormatTest {
     }
 
     private static IndexDefinition createIndex(KeyFormat format, IndexType type) {
-        return new IndexDefinition(0, "l", "p", type, true, format, 0);
+        return new IndexDefinition(0, IndexScope.ofVertexProperty("l", "p"), List.of(type), true, format, 0);
     }
 
     private static String formatKeys(KeyFormat format, IndexType type, Object value) {

@@ -19,7 +19,8 @@ import java.io.UncheckedIOException;
 public final class Json {
     public static final ObjectMapper MAPPER = new ObjectMapper()
             .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-            .addMixIn(SchemaSpec.class, SchemaSpecMixIn.class);
+            .addMixIn(SchemaSpec.class, SchemaSpecMixIn.class)
+            .addMixIn(SchemaSpec.Index.class, IndexJson.MixIn.class);
 
     /** The server bounds a response, whose map keys and numbers can be as long as any stored value. */
     private static final JsonFactory RESPONSE_FACTORY = JsonFactory.builder()

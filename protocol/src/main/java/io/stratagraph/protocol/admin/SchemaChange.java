@@ -13,8 +13,8 @@ public record SchemaChange(List<String> added, List<String> dropped, boolean nee
     /** An index that {@code after} keeps only until its replacement is ready counts as dropped. */
     public static SchemaChange between(Schema before, Schema after, boolean needsAllowDrop) {
         List<IndexDefinition> remaining = after.indexes().stream()
-                .filter(index -> index.equals(
-                        after.findIndexVersions(index.label(), index.property()).getLast()))
+                .filter(index ->
+                        index.equals(after.findIndexVersions(index.scope()).getLast()))
                 .toList();
         List<String> oldEntries = describeEntries(before.indexes(), before);
         List<String> newEntries = describeEntries(remaining, after);
@@ -23,8 +23,7 @@ public record SchemaChange(List<String> added, List<String> dropped, boolean nee
     }
 
     public static String describeIndex(IndexDefinition index) {
-        return "%s%s index %s"
-                .formatted(index.unique() ? "unique " : "", index.type().getName(), index.getName());
+        return "%s%s index %s".formatted(index.unique() ? "unique " : "", index.formatTypes(), index.getName());
     }
 
     public static String describeEdgeOrder(EdgeOrder order) {

@@ -15,7 +15,7 @@ import java.util.Set;
 /** The claims that an audit covers: those of supplied edge ids and of {@code uniqueIndexes}. */
 record AuditedClaims(List<IndexDefinition> uniqueIndexes) {
     List<String> listPropertyKeys() {
-        return uniqueIndexes.stream().map(IndexDefinition::property).distinct().toList();
+        return IndexDefinition.listProperties(uniqueIndexes);
     }
 
     Optional<IndexDefinition> findIndex(ClaimKey key) {
@@ -46,7 +46,7 @@ record AuditedClaims(List<IndexDefinition> uniqueIndexes) {
         for (VertexRecord vertex : holders.vertices()) {
             for (IndexDefinition index : uniqueIndexes) {
                 if (index.acceptsLabel(vertex.label())) {
-                    index.deriveClaimKeys(vertex.getValues(index.property()))
+                    index.computeClaimKeys(vertex)
                             .forEach(key -> ownerships.add(new Ownership.OfVertex(key, vertex.id())));
                 }
             }

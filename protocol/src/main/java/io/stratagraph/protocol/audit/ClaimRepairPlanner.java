@@ -97,11 +97,13 @@ final class ClaimRepairPlanner {
                 IndexDefinition index = audited.findIndex(key).orElseThrow();
                 VertexRecord vertex = Objects.requireNonNull(vertices.get(id));
                 plan.labels().put(id, vertex.label());
+                // A composite value is no longer unique once it lacks its last component.
+                String property = index.properties().getLast();
                 remainingValues
                         .computeIfAbsent(
-                                new VertexProperty(id, index.property()),
-                                _ -> new ArrayList<>(vertex.getValues(index.property())))
-                        .removeIf(value -> index.deriveClaimKeys(List.of(value)).contains(key));
+                                new VertexProperty(id, property), _ -> new ArrayList<>(vertex.getValues(property)))
+                        .removeIf(value -> index.isComposite()
+                                || index.deriveClaimKeys(List.of(value)).contains(key));
             }
         }
     }
@@ -112,9 +114,10 @@ final class ClaimRepairPlanner {
             case Ownership.OfEdge(EdgeKey edge) -> plan.addEdgeConditions(edge);
             case Ownership.OfVertex(ClaimKey key, ElementId id) -> {
                 plan.conditions().add(new ReadCondition.VertexExistence(id));
-                plan.conditions()
-                        .add(new ReadCondition.Property(
-                                id, audited.findIndex(key).orElseThrow().property()));
+                audited.findIndex(key)
+                        .orElseThrow()
+                        .properties()
+                        .forEach(property -> plan.conditions().add(new ReadCondition.Property(id, property)));
             }
         }
     }

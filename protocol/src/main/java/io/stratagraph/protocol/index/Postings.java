@@ -3,7 +3,9 @@ package io.stratagraph.protocol.index;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
+import io.stratagraph.model.graph.IndexedEdges;
 import io.stratagraph.model.graph.IntentRecord;
+import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexKeys;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -31,6 +33,12 @@ public final class Postings {
     public static ElementId getVertexId(byte[] posting) {
         int keyLength = IndexKeys.getKeyLength(posting);
         return ElementId.CODEC.decode(new ByteReader(posting, keyLength, posting.length - keyLength));
+    }
+
+    /** Returns the id that clients see for the element of a posting of {@code index}. */
+    public static String formatElementId(IndexDefinition index, byte[] posting) {
+        ElementId id = getVertexId(posting);
+        return (index.coversEdges() ? IndexedEdges.decodePostingId(id).toClientId() : id).toString();
     }
 
     public static Comparator<byte[]> getOrder(boolean descending) {

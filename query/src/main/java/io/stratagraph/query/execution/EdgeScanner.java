@@ -10,13 +10,14 @@ import io.stratagraph.query.plan.PlanNode.Expand;
 import io.stratagraph.query.plan.PlanNode.Search;
 import io.stratagraph.query.plan.rewrite.PushdownRules;
 import io.stratagraph.query.plan.value.EdgeValue;
+import io.stratagraph.transaction.EdgeSearch;
 import io.stratagraph.transaction.GraphReader;
 import io.stratagraph.transaction.VertexSearch;
 import io.stratagraph.transaction.read.Page;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** {@code E()} with a filter. */
+/** {@code E()} with a filter, through an index or by a scan. */
 final class EdgeScanner {
     private EdgeScanner() {}
 
@@ -32,19 +33,33 @@ final class EdgeScanner {
         return new WindowOperator(
                 scope,
                 input,
-                window -> new PageOperator(
+                window -> Operator.defer(demand -> new PageOperator(
                         scope,
                         window,
-                        scanEdges(scope.context.transaction.getReader(), filter).thenApply(List::of),
-                        _ -> {}));
+                        findEdges(
+                                        scope.context.transaction.getReader(),
+                                        filter,
+                                        SearchStep.choosePageSize(demand.getRowCount(window.getInvocation(0))))
+                                .thenApply(List::of),
+                        _ -> {})));
     }
 
-    private static CompletableFuture<Page<Object>> scanEdges(GraphReader reader, ElementFilter filter) {
-        return reader.scanEdgesWithoutGuard(filter.labels(), filter.filters())
-                .thenApply(page -> guardCreation(reader, filter, page)
-                        .mapPages(edges -> edges.stream()
-                                .<Object>map(edge -> new EdgeValue(edge, Direction.IN))
-                                .toList()));
+    /** Names the indexes or the scan that {@code node} uses. */
+    static String describeAccessPath(GraphReader reader, EdgeScan node) {
+        EdgeSearch search =
+                reader.planEdgeSearch(node.filter().labels(), node.filter().filters());
+        return search.isScan() && node.isCounted() ? "count" : search.getDescription();
+    }
+
+    private static CompletableFuture<Page<Object>> findEdges(GraphReader reader, ElementFilter filter, int pageSize) {
+        return reader.findEdgesWithoutGuard(reader.planEdgeSearch(filter.labels(), filter.filters()), pageSize)
+                .thenApply(page -> guardCreation(reader, filter, page).mapPages(EdgeScanner::convertEdges));
+    }
+
+    static List<Object> convertEdges(List<EdgeRecord> edges) {
+        return edges.stream()
+                .<Object>map(edge -> new EdgeValue(edge, Direction.IN))
+                .toList();
     }
 
     /** A scan of {@code g.tx()} may be the look-up of an upsert. */

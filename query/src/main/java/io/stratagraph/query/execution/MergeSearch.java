@@ -82,7 +82,7 @@ final class MergeSearch {
                     .thenApply(found ->
                             Page.ofLast(found.stream().filter(Objects::nonNull).toList()));
         } else if (source == null && target == null) {
-            edges = reader.scanEdges(filter.labels(), filter.filters());
+            edges = reader.findEdges(filter.labels(), filter.filters());
         } else {
             AdjacencyQuery query = new AdjacencyQuery(
                     source == null ? IN : OUT,

@@ -1,6 +1,7 @@
 package io.stratagraph.query.execution;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
@@ -19,6 +20,7 @@ import io.stratagraph.query.plan.PlanNode.Search;
 import io.stratagraph.query.plan.Plans;
 import io.stratagraph.query.plan.ReadOrder;
 import io.stratagraph.query.plan.value.EdgeValue;
+import io.stratagraph.transaction.EdgeSearch;
 import io.stratagraph.transaction.GraphReader;
 import io.stratagraph.transaction.VertexSearch;
 import io.stratagraph.transaction.search.SearchOrder;
@@ -58,6 +60,12 @@ final class OrderedReadStep implements WindowOperator.Step {
         if (openSources(ElementId.of(0), List.of()).isEmpty()) {
             return "unordered";
         }
+        if (node.source() instanceof PlanNode.EdgeScan scan) {
+            return planEdgeSearches(scan).stream()
+                    .map(EdgeSearch::getDescription)
+                    .distinct()
+                    .collect(Collectors.joining(" and "));
+        }
         if (!(node.source() instanceof Search search) || node.order().key() == null) {
             return node.source() instanceof Search ? "consecutive ids" : "edge order";
         }
@@ -69,7 +77,7 @@ final class OrderedReadStep implements WindowOperator.Step {
 
     @Override
     public int getMaxWindowSize(boolean isDemandBounded) {
-        return node.source() instanceof Search ? 1 : TraverserBatch.MAX_SIZE;
+        return node.source() instanceof Expand ? TraverserBatch.MAX_SIZE : 1;
     }
 
     @Override
@@ -99,7 +107,7 @@ final class OrderedReadStep implements WindowOperator.Step {
                 sorts.add(new IncrementalSort(scope, node, source, inputs.getRow(row)));
             }
         }
-        Operator results = !sorts.isEmpty() && (node.source() instanceof Search || window.findVertexIds() != null)
+        Operator results = !sorts.isEmpty() && (!(node.source() instanceof Expand) || window.findVertexIds() != null)
                 ? new UnionOperator(sorts, false, true)
                 : ChildRun.startOrdered(scope, node.listNodes(), inputs, window.size());
         return demand -> {
@@ -119,6 +127,9 @@ final class OrderedReadStep implements WindowOperator.Step {
                     .filter(Objects::nonNull)
                     .toList();
             return sources.size() == parts.size() ? sources : List.of();
+        }
+        if (node.source() instanceof PlanNode.EdgeScan scan) {
+            return planEdgeSearches(scan).stream().map(this::openEdgeSearch).toList();
         }
         Expand expand = (Expand) node.source();
         boolean isOrdered = reader.hasEdgeOrder(
@@ -198,6 +209,34 @@ final class OrderedReadStep implements WindowOperator.Step {
                 Objects.requireNonNullElse(order.ties(), SearchOrder.Ties.STORED),
                 CursorConditions.findCursor(search.filter(), filters, key));
         return reader.planOrderedSearch(step.getQuery(), searchOrder, search.disjunctions());
+    }
+
+    /** Returns one ordered search per label, or none unless each has one. */
+    private List<EdgeSearch> planEdgeSearches(PlanNode.EdgeScan scan) {
+        String key = Objects.requireNonNull(node.order().key());
+        List<PropertyFilter> bounded = Plans.concatenate(scan.filter().filters(), findBounds(key));
+        List<String> labels = scan.filter().labels();
+        List<List<String>> parts = labels.isEmpty()
+                ? List.of(labels)
+                : labels.stream().distinct().map(List::of).toList();
+        List<EdgeSearch> searches = parts.stream()
+                .map(part -> reader.planOrderedEdgeSearch(
+                        part, bounded, new PropertyOrder(key, node.order().descending())))
+                .filter(Objects::nonNull)
+                .toList();
+        return searches.size() == parts.size() ? searches : List.of();
+    }
+
+    /** An index lists tied edges in another order than a sort does. */
+    private OrderedSource openEdgeSearch(EdgeSearch search) {
+        PagedSource<EdgeRecord> source = new PagedSource<>(
+                count -> reader.findEdgesWithoutGuard(search, count),
+                edge -> Collections.singletonList(
+                        edge.properties().get(node.order().key())),
+                EdgeScanner::convertEdges,
+                false);
+        search.setPageSizes(source::getRequestedCount);
+        return source;
     }
 
     private OrderedSource openEdges(AdjacencyQuery query, ElementId vertex) {

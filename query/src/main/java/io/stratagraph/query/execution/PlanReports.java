@@ -99,8 +99,10 @@ final class PlanReports {
     }
 
     private static PlanPrinter createPrinter(QueryContext context) {
-        return new PlanPrinter(node -> node instanceof OrderedRead read
-                ? new OrderedReadStep(new Scope(context), read).describeAccessPath()
-                : new SearchStep(new Scope(context), (Search) node).describeAccessPath());
+        return new PlanPrinter(node -> switch (node) {
+            case OrderedRead read -> new OrderedReadStep(new Scope(context), read).describeAccessPath();
+            case PlanNode.EdgeScan scan -> EdgeScanner.describeAccessPath(context.transaction.getReader(), scan);
+            default -> new SearchStep(new Scope(context), (Search) node).describeAccessPath();
+        });
     }
 }

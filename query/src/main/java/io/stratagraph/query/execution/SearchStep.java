@@ -79,10 +79,15 @@ final class SearchStep implements WindowOperator.Step {
 
     /** Like {@link #findVertices} for {@code search}, which may be narrower than the node's. */
     CompletableFuture<Page<Object>> runSearch(VertexSearch search, long rowCount) {
-        long pageSize = node.limit() != PlanNode.UNBOUNDED
-                ? node.limit()
-                : rowCount == PlanNode.UNBOUNDED ? DEFAULT_PAGE_SIZE : Math.max(rowCount, MIN_PAGE_SIZE);
+        long pageSize = node.limit() != PlanNode.UNBOUNDED ? node.limit() : choosePageSize(rowCount);
         return findRecords(search, pageSize).thenApply(page -> convertPage(page, node.limit()));
+    }
+
+    /** Returns the size of the first page for a consumer that needs about {@code rowCount} rows. */
+    static int choosePageSize(long rowCount) {
+        return rowCount == PlanNode.UNBOUNDED
+                ? DEFAULT_PAGE_SIZE
+                : Math.clamp(rowCount, MIN_PAGE_SIZE, Integer.MAX_VALUE);
     }
 
     /** Returns the results of {@code search}, before the residual. */

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class PlanPrinter {
     private final Function<PlanNode, String> accessPaths;
 
-    /** {@code accessPaths} names the claim, index or scan that a {@link Search} or an {@link OrderedRead} uses. */
+    /** {@code accessPaths} names the claim, index or scan that a {@link Search}, an {@link EdgeScan} or an {@link OrderedRead} uses. */
     public PlanPrinter(Function<PlanNode, String> accessPaths) {
         this.accessPaths = accessPaths;
     }
@@ -107,7 +107,7 @@ public final class PlanPrinter {
                                         Objects.requireNonNullElse(read.order().key(), "id"),
                                         read.order().descending()),
                                 read.limit());
-            case EdgeScan scan -> (scan.isCounted() ? "count," : "scan,") + describeFilter(scan.filter());
+            case EdgeScan scan -> accessPaths.apply(scan) + "," + describeFilter(scan.filter());
             case Expand expand -> describeExpansion(expand);
             case Has has -> describeFilter(has.filter());
             case ReadProperties read -> formatName(read.view()) + " " + read.keys();

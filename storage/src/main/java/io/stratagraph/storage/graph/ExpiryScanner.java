@@ -3,6 +3,7 @@ package io.stratagraph.storage.graph;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.ExpiryPredicates;
+import io.stratagraph.model.schema.ElementType;
 import io.stratagraph.model.schema.ExpiryRule;
 import io.stratagraph.protocol.expiry.ExpiryMethods.ExpiryScan;
 import io.stratagraph.protocol.storage.ReadResult;
@@ -29,7 +30,7 @@ record ExpiryScanner(KeyLayout layout, NameDictionary names, ExpiryScan scan) {
     record Page(ReadResult expired, KeyRange range, Map<ExpiryRule, byte[]> invalidTimeKeys) {}
 
     KeySpace getSpace() {
-        return scan.rules().getFirst().element() == ExpiryRule.Element.VERTEX ? KeySpace.VERTEX : KeySpace.OUT_EDGE;
+        return scan.rules().getFirst().element() == ElementType.VERTEX ? KeySpace.VERTEX : KeySpace.OUT_EDGE;
     }
 
     Page readPage(StoreView view) {

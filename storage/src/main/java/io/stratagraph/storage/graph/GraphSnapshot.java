@@ -11,8 +11,12 @@ import io.stratagraph.runtime.KeyValueSnapshot;
 import io.stratagraph.storage.format.KeyLayout;
 import io.stratagraph.storage.format.NameDictionary;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +31,7 @@ public final class GraphSnapshot implements AutoCloseable {
     private final NavigableMap<byte[], byte @Nullable []> overlay;
     private final GraphScanner scanner;
     private final PostingScanner postingScanner;
+    private final EdgePostingScanner edgePostingScanner;
     private final AuditReader auditReader;
     private final SelectionReader selectionReader;
     private final CopyReader copyReader;
@@ -36,13 +41,15 @@ public final class GraphSnapshot implements AutoCloseable {
             NavigableMap<byte[], byte @Nullable []> overlay,
             KeyLayout layout,
             NameDictionary names,
-            List<ElementId> markedIds) {
+            List<ElementId> markedIds,
+            ToLongFunction<byte[]> edgeEpochs) {
         this.disk = disk;
         this.overlay = overlay;
         GraphScanner.Source source = (range, vertexLabels) -> Overlay.merge(
                 new LabelKeys(disk, layout).scanStored(range, vertexLabels), OverlayEntries.of(overlay), range, false);
         this.scanner = new GraphScanner(layout, names, source, MAX_PAGE_ENTRIES);
         this.postingScanner = new PostingScanner(layout, names, scanner, source);
+        this.edgePostingScanner = new EdgePostingScanner(layout, scanner, edgeEpochs);
         this.selectionReader = new SelectionReader(scanner, layout, names, markedIds);
         this.copyReader = new CopyReader(scanner, layout, names, markedIds);
         this.auditReader = new AuditReader(this, scanner, layout, names);
@@ -60,14 +67,25 @@ public final class GraphSnapshot implements AutoCloseable {
     }
 
     /**
-     * Emits the live postings in {@code indexes} of at most {@code maxExamined} vertices, with timestamp 0.
+     * Emits the live postings in {@code indexes} of at most {@code maxExamined} vertices, with timestamp 0. The pages of the edges follow those of the vertices.
      *
      * @param cursor null for the first page
      * @return the cursor of the next page, or null after the last
      */
     public byte @Nullable [] scanPostings(
             List<IndexDefinition> indexes, byte @Nullable [] cursor, int maxExamined, Consumer<IntentRecord> postings) {
-        return postingScanner.scanPage(indexes, cursor, Math.clamp(maxExamined, 1, MAX_PAGE_ENTRIES), postings);
+        int maxCount = Math.clamp(maxExamined, 1, MAX_PAGE_ENTRIES);
+        Map<Boolean, List<IndexDefinition>> byElement =
+                indexes.stream().collect(Collectors.partitioningBy(IndexDefinition::coversEdges));
+        List<IndexDefinition> vertexIndexes = Objects.requireNonNull(byElement.get(false));
+        List<IndexDefinition> edgeIndexes = Objects.requireNonNull(byElement.get(true));
+        if (cursor == null
+                ? vertexIndexes.isEmpty() && !edgeIndexes.isEmpty()
+                : EdgePostingScanner.isEdgeCursor(cursor)) {
+            return edgePostingScanner.scanPage(edgeIndexes, cursor, maxCount, postings);
+        }
+        byte[] nextCursor = postingScanner.scanPage(vertexIndexes, cursor, maxCount, postings);
+        return nextCursor != null || edgeIndexes.isEmpty() ? nextCursor : EdgePostingScanner.createFirstCursor();
     }
 
     /** Returns one page of {@code selection}. {@code cursor} is null for the first. */

@@ -68,6 +68,7 @@ public final class GraphStore implements AutoCloseable {
     private final VertexTable vertices;
     private final SearchMatcher searchMatcher;
     private final EdgeTable edges;
+    private final EdgeIntents edgeIntents = new EdgeIntents();
     private final ClaimTable claims;
     private final MarkedVertices marks;
     private final InvalidExpiryTimes invalidExpiryTimes = new InvalidExpiryTimes();
@@ -134,6 +135,7 @@ public final class GraphStore implements AutoCloseable {
             return;
         }
         vertices.setSchema(schema);
+        edgeIntents.setSchema(schema);
         claims.setSchema(schema);
         claimSweep.setSchema(schema);
         invalidExpiryTimes.setSchema(schema);
@@ -174,6 +176,7 @@ public final class GraphStore implements AutoCloseable {
                 case Mutation.MarkVertex mark -> marks.applyMark(mark, timestamp);
                 case Mutation.RemoveClaim claim -> claims.remove(claim.key(), timestamp);
             }
+            edgeIntents.deriveIntents(mutations, index, nextIndex, timestamp, intents);
             index = nextIndex;
         }
     }
@@ -181,6 +184,7 @@ public final class GraphStore implements AutoCloseable {
     /** Emits a superset of the postings that the uncommitted {@code mutations} would make live, with timestamp 0. */
     public void derivePendingPostings(List<Mutation> mutations, Consumer<IntentRecord> postings) {
         vertices.derivePendingPostings(mutations, postings);
+        edgeIntents.derivePendingPostings(mutations, postings);
     }
 
     /** Returns whether {@link #derivePendingPostings} would split more text than {@code maxCost}; see {@link TextKeyCache}. */
@@ -417,9 +421,11 @@ public final class GraphStore implements AutoCloseable {
         return pinSpaces(timestamp, KeySpace.VERTEX, KeySpace.OUT_EDGE, KeySpace.IN_EDGE, KeySpace.CLAIM);
     }
 
-    /** Like {@link #pin} for all applied commits, and cheaper. Only the vertices of the result may be read. */
-    public GraphSnapshot pinNewestVertices() {
-        return pinSpaces(Long.MAX_VALUE, KeySpace.VERTEX);
+    /** Like {@link #pin} for all applied commits, and cheaper. Only the postings of the result may be read. */
+    public GraphSnapshot pinNewestPostings() {
+        return edgeIntents.hasIndexes()
+                ? pinSpaces(Long.MAX_VALUE, KeySpace.VERTEX, KeySpace.OUT_EDGE)
+                : pinSpaces(Long.MAX_VALUE, KeySpace.VERTEX);
     }
 
     private GraphSnapshot pinSpaces(long timestamp, KeySpace... spaces) {
@@ -438,7 +444,8 @@ public final class GraphStore implements AutoCloseable {
                 overlay,
                 layout,
                 names.getReadOnlyCopy(),
-                marks.listVerticesAt(timestamp));
+                marks.listVerticesAt(timestamp),
+                edgeLayouts.copyEpochs(timestamp));
     }
 
     /** Only a leader serves reads, which decides what the cache loads and keeps. */

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pages through the postings of one snapshot, ordered by vertex, index id and key. A cursor is the key of the next vertex. If the
+ * Pages through the postings of the vertices of one snapshot, ordered by vertex, index id and key. A cursor is the key of the next vertex. If the
  * page ended inside that vertex, the index id and key of the next posting follow, so the cursor is valid in any snapshot.
  */
 final class PostingScanner {
@@ -81,7 +81,7 @@ final class PostingScanner {
             this.indexes = indexes.stream()
                     .sorted(Comparator.comparingInt(IndexDefinition::id))
                     .toList();
-            this.propertyKeys = indexes.stream().map(IndexDefinition::property).toList();
+            this.propertyKeys = IndexDefinition.listProperties(indexes);
             this.postings = postings;
         }
 
@@ -116,7 +116,7 @@ final class PostingScanner {
         VertexKeys open = openKeys.get();
         return open != null && open.indexId == index.id() && Arrays.equals(open.vertexKey, vertexKey)
                 ? open.keys
-                : index.encodeKeys(VertexTable.unwrapValues(vertex.getValues(index.property())));
+                : index.computeKeys(vertex);
     }
 
     private static byte[] encodeCursor(byte[] vertexKey, int indexId, byte[] key) {

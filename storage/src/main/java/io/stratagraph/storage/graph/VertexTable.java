@@ -8,6 +8,7 @@ import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.schema.ElementType;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.Schema;
@@ -39,13 +40,16 @@ final class VertexTable {
     private final ByteWriter keyWriter = new ByteWriter();
     private final TextKeyCache textKeys;
     private Schema schema = Schema.EMPTY;
+    private List<IndexDefinition> indexes = List.of();
     private List<IndexDefinition> textIndexes = List.of();
+    private final CompositeIntents composites;
 
     VertexTable(EventLoop loop, VersionedStore store, KeyLayout layout, NameDictionary names) {
         this.store = store;
         this.layout = layout;
         this.names = names;
         this.textKeys = new TextKeyCache(loop, mutations -> listTexts(mutations, true));
+        this.composites = new CompositeIntents(names);
     }
 
     TextKeyCache getTextKeys() {
@@ -54,24 +58,25 @@ final class VertexTable {
 
     void setSchema(Schema newSchema) {
         schema = newSchema;
-        textIndexes = schema.indexes().stream()
-                .filter(index -> index.type() == IndexType.TEXT)
+        indexes = schema.listIndexes(ElementType.VERTEX);
+        composites.setIndexes(indexes);
+        textIndexes = indexes.stream()
+                .filter(index -> index.isVertexIndexOfType(IndexType.TEXT))
                 .toList();
     }
 
     /** Does not read: validation has shown that the id is free. */
     void create(VertexRecord vertex, long timestamp, Consumer<IntentRecord> intents) {
         store.write(getKey(vertex.id()), timestamp, null, VertexRow.encode(vertex, names), null);
-        derivePostings(schema.indexes(), vertex, true, timestamp, textKeys::getKeys, intents);
+        derivePostings(indexes, vertex, true, timestamp, textKeys::getKeys, intents);
     }
 
     void drop(ElementId id, long timestamp, Consumer<IntentRecord> intents) {
         Slice row = getNewestRow(id);
         if (!row.isEmpty()) {
-            List<String> indexedKeys =
-                    schema.indexes().stream().map(IndexDefinition::property).toList();
+            List<String> indexedKeys = IndexDefinition.listProperties(indexes);
             derivePostings(
-                    schema.indexes(),
+                    indexes,
                     VertexRow.decode(id, row, names, indexedKeys),
                     false,
                     timestamp,
@@ -96,8 +101,11 @@ final class VertexTable {
             return endIndex;
         }
         byte[] before = row.toSharedArray();
-        byte[] delta = encodeDelta(before, mutations.subList(startIndex, endIndex), version, intents);
-        store.write(getKey(id), version.commitTimestamp(), before, RowDelta.apply(before, delta), delta);
+        List<Mutation> writes = mutations.subList(startIndex, endIndex);
+        byte[] delta = encodeDelta(before, writes, version, intents);
+        byte[] after = RowDelta.apply(before, delta);
+        composites.deriveIntents(id, writes, before, after, version.commitTimestamp(), intents);
+        store.write(getKey(id), version.commitTimestamp(), before, after, delta);
         return endIndex;
     }
 
@@ -109,7 +117,9 @@ final class VertexTable {
             Mutation.SetProperty write = (Mutation.SetProperty) mutation;
             byte[] name = names.intern(write.key());
             for (IndexDefinition definition : schema.findIndexes(label, write.key())) {
-                deriveWriteIntents(definition, before, name, write, version, intents);
+                if (!definition.isComposite()) {
+                    deriveWriteIntents(definition, before, name, write, version, intents);
+                }
             }
             VertexRow.writeField(deltaWriter, name, version, write.values());
         }
@@ -122,15 +132,19 @@ final class VertexTable {
         for (Mutation mutation : mutations) {
             if (mutation instanceof Mutation.CreateVertex(VertexRecord vertex)) {
                 createdLabels.put(vertex.id(), vertex.label());
-                derivePostings(schema.indexes(), vertex, true, 0, postings);
+                derivePostings(indexes, vertex, true, 0, postings);
             } else if (mutation instanceof Mutation.SetProperty write) {
                 String label = createdLabels.get(write.vertex());
                 for (IndexDefinition index :
                         label == null ? findPossibleIndexes(write) : schema.findIndexes(label, write.key())) {
-                    index.deriveIntents(write.vertex(), List.of(), unwrapValues(write.values()), 0, postings);
+                    if (!index.isComposite()) {
+                        index.deriveIntents(
+                                write.vertex(), List.of(), PropertyValue.unwrapValues(write.values()), 0, postings);
+                    }
                 }
             }
         }
+        composites.derivePendingPostings(mutations, this::getNewestRow, postings);
     }
 
     /** Returns what {@code mutations} may write to text indexes. With {@code includesStored}, reads the rows for what they replace. */
@@ -138,7 +152,7 @@ final class VertexTable {
         if (textIndexes.isEmpty()) {
             return List.of();
         }
-        List<String> keys = textIndexes.stream().map(IndexDefinition::property).toList();
+        List<String> keys = IndexDefinition.listProperties(textIndexes);
         List<IndexedText> texts = new ArrayList<>();
         for (Mutation mutation : mutations) {
             if (mutation instanceof Mutation.CreateVertex(VertexRecord vertex)) {
@@ -147,8 +161,9 @@ final class VertexTable {
                 addStoredTexts(drop.vertex(), keys, texts);
             } else if (mutation instanceof Mutation.SetProperty write && keys.contains(write.key())) {
                 findPossibleIndexes(write).stream()
-                        .filter(index -> index.type() == IndexType.TEXT)
-                        .forEach(index -> texts.add(new IndexedText(index, unwrapValues(write.values()))));
+                        .filter(index -> index.isVertexIndexOfType(IndexType.TEXT))
+                        .forEach(
+                                index -> texts.add(new IndexedText(index, PropertyValue.unwrapValues(write.values()))));
                 if (includesStored) {
                     addStoredTexts(write.vertex(), List.of(write.key()), texts);
                 }
@@ -166,9 +181,9 @@ final class VertexTable {
 
     private void addTexts(VertexRecord vertex, List<IndexedText> texts) {
         for (IndexDefinition index : textIndexes) {
-            List<PropertyValue> values = vertex.getValues(index.property());
+            List<PropertyValue> values = index.getValues(vertex.properties());
             if (index.acceptsLabel(vertex.label()) && !values.isEmpty()) {
-                texts.add(new IndexedText(index, unwrapValues(values)));
+                texts.add(new IndexedText(index, PropertyValue.unwrapValues(values)));
             }
         }
     }
@@ -177,8 +192,8 @@ final class VertexTable {
     private List<IndexDefinition> findPossibleIndexes(Mutation.SetProperty write) {
         Slice row = findCachedRow(write.vertex());
         if (row == null) {
-            return schema.indexes().stream()
-                    .filter(index -> index.covers(index.label(), write.key()))
+            return indexes.stream()
+                    .filter(index -> index.dependsOnVertexKey(write.key()))
                     .toList();
         }
         return row.isEmpty()
@@ -233,7 +248,8 @@ final class VertexTable {
             Consumer<IntentRecord> intents) {
         for (IndexDefinition index : indexes) {
             if (index.acceptsLabel(vertex.label())) {
-                List<byte[]> keys = keyEncoder.apply(index, unwrapValues(vertex.getValues(index.property())));
+                List<byte[]> keys =
+                        keyEncoder.apply(index, PropertyValue.unwrapValues(index.getValues(vertex.properties())));
                 index.emitIntents(vertex.id(), live ? List.of() : keys, live ? keys : List.of(), timestamp, intents);
             }
         }
@@ -267,22 +283,15 @@ final class VertexTable {
             Consumer<IntentRecord> intents) {
         VertexRow stored = VertexRow.open(Slice.of(row));
         boolean found = stored.findField(name);
-        List<byte[]> storedKeys = found ? textKeys.getKeys(index, unwrapValues(stored.decodeValues())) : List.of();
-        List<byte[]> writtenKeys = textKeys.getKeys(index, unwrapValues(write.values()));
+        List<byte[]> storedKeys =
+                found ? textKeys.getKeys(index, PropertyValue.unwrapValues(stored.decodeValues())) : List.of();
+        List<byte[]> writtenKeys = textKeys.getKeys(index, PropertyValue.unwrapValues(write.values()));
         if (found && stored.getVersion().compareTo(version) > 0) {
             long storedTimestamp = stored.getVersion().commitTimestamp();
             index.deriveSupersededIntents(write.vertex(), writtenKeys, storedKeys, storedTimestamp, intents);
         } else {
             index.emitIntents(write.vertex(), storedKeys, writtenKeys, version.commitTimestamp(), intents);
         }
-    }
-
-    static List<Object> unwrapValues(List<PropertyValue> properties) {
-        List<Object> values = new ArrayList<>(properties.size());
-        for (PropertyValue property : properties) {
-            values.add(property.value());
-        }
-        return values;
     }
 
     private @Nullable Slice findCachedRow(ElementId id) {

@@ -20,7 +20,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** Serves the postings that a partition's vertices imply: whole for an index build, and as digests for {@code index verify}. */
+/** Serves the postings that a partition's vertices and edges imply: whole for an index build, and as digests for {@code index verify}. */
 record PostingScanServer(PartitionHost host, SnapshotScans scans) {
     private static final int MAX_PAGE_VERTEX_COUNT = 20_000;
 
@@ -56,7 +56,7 @@ record PostingScanServer(PartitionHost host, SnapshotScans scans) {
         if (leader.term.state.hasPartialCommit()) {
             return leader.term.state.waitForPartialCommit().thenCompose(_ -> scanPostings(request, converter));
         }
-        scans.open(request.scanId(), leader.term.state, GraphStore::pinNewestVertices);
+        scans.open(request.scanId(), leader.term.state, GraphStore::pinNewestPostings);
         return scanPostings(request, converter);
     }
 

@@ -9,8 +9,8 @@ import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.ExpiryPredicates;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.ElementType;
 import io.stratagraph.model.schema.ExpiryRule;
-import io.stratagraph.model.schema.ExpiryRule.Element;
 import io.stratagraph.protocol.expiry.ExpiryMethods;
 import io.stratagraph.protocol.expiry.ExpiryMethods.ExpiryScan;
 import io.stratagraph.protocol.expiry.ExpiryMethods.ScanRequest;
@@ -87,7 +87,7 @@ final class ExpiryRound {
     }
 
     /** Removes nothing during a restore, whose edges need their vertices. */
-    CompletableFuture<Void> removeExpired(Element element, byte[] cursor) {
+    CompletableFuture<Void> removeExpired(ElementType element, byte[] cursor) {
         List<ExpiryRule> rules = scanTransaction.getSchema().findExpiryRules(element);
         if (rules.isEmpty()) {
             return CompletableFuture.completedFuture(null);
@@ -100,7 +100,7 @@ final class ExpiryRound {
                     }
                     return scanPages(rules, cursor, sweeper.loop.getNanos() + MAX_SCAN_NANOS);
                 })
-                .thenCompose(_ -> element == Element.VERTEX
+                .thenCompose(_ -> element == ElementType.VERTEX
                         ? removeBatches(createBatches(List.of(vertices), VERTEX_BATCH_SIZE), this::removeVertices)
                         : removeBatches(
                                 createBatches(edgesByTargetPartition.values(), sweeper.options.edgeBatchSize()),
@@ -254,7 +254,7 @@ final class ExpiryRound {
 
     /** The commit validates the times that this reads. */
     private CompletableFuture<List<ElementId>> selectExpired(GraphTransaction transaction, List<ElementId> ids) {
-        List<ExpiryRule> rules = transaction.getSchema().findExpiryRules(Element.VERTEX);
+        List<ExpiryRule> rules = transaction.getSchema().findExpiryRules(ElementType.VERTEX);
         VertexQuery query = new VertexQuery(
                 List.of(),
                 List.of(),

@@ -2,7 +2,7 @@ package io.stratagraph.transaction.expiry;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
-import io.stratagraph.model.schema.ExpiryRule.Element;
+import io.stratagraph.model.schema.ElementType;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.expiry.ExpiryMethods;
@@ -44,7 +44,7 @@ final class PartitionSweep {
     private final SequencedMap<ElementId, VertexDrop> drops = new LinkedHashMap<>();
 
     /** The first position is random, so that frequent restarts starve no part of the partition. */
-    private Element element;
+    private ElementType element;
 
     private byte[] cursor = new byte[Integer.BYTES];
     private long passRemovedCount;
@@ -57,7 +57,7 @@ final class PartitionSweep {
         this.sweeper = sweeper;
         this.partition = partition;
         this.priority = random.nextLong();
-        this.element = random.nextBoolean() ? Element.VERTEX : Element.EDGE;
+        this.element = random.nextBoolean() ? ElementType.VERTEX : ElementType.EDGE;
         random.nextBytes(cursor);
         this.yieldEndNanos = sweeper.loop.getNanos();
         this.leaseEndNanos = yieldEndNanos;
@@ -152,7 +152,7 @@ final class PartitionSweep {
         passRemovedCount += round.getRemovedCount();
         cursor = Objects.requireNonNullElse(round.getNextCursor(), new byte[0]);
         if (cursor.length == 0) {
-            element = element == Element.VERTEX ? Element.EDGE : Element.VERTEX;
+            element = element == ElementType.VERTEX ? ElementType.EDGE : ElementType.VERTEX;
         }
         if (isAtPassStart()) {
             sweeper.metrics.passes.increment();
@@ -162,7 +162,7 @@ final class PartitionSweep {
     }
 
     private boolean isAtPassStart() {
-        return element == Element.VERTEX && cursor.length == 0;
+        return element == ElementType.VERTEX && cursor.length == 0;
     }
 
     private long computeDurationNanos(ExpiryRound round, long addedCount) {

@@ -64,7 +64,8 @@ public final class Scan<T> {
     }
 
     public static CompletableFuture<Page<VertexRecord>> scanVertices(Snapshot snapshot, VertexQuery query) {
-        Supplier<String> advice = query.filters().isEmpty() ? null : () -> describeMissingIndex(query);
+        Supplier<String> advice =
+                query.filters().isEmpty() ? null : () -> describeMissingIndex("", query.labels(), query.filters());
         FrontFilters filters = FrontFilters.trySplit(query);
         VertexQuery storageQuery = filters == null ? query : filters.storageQuery();
         CompletableFuture<Page<VertexRecord>> firstPage = new Scan<VertexRecord>(
@@ -85,7 +86,9 @@ public final class Scan<T> {
 
     public static CompletableFuture<Page<EdgeRecord>> scanEdges(
             Snapshot snapshot, List<String> labels, List<PropertyFilter> filters) {
-        Supplier<String> advice = filters.isEmpty() ? null : () -> "edges have no index, so start from a vertex";
+        Supplier<String> advice = filters.isEmpty()
+                ? null
+                : () -> describeMissingIndex("element: edge, ", labels, filters) + ", or start from a vertex";
         return new Scan<EdgeRecord>(
                         snapshot,
                         advice,
@@ -96,15 +99,15 @@ public final class Scan<T> {
                 .readFirstPage();
     }
 
-    private static String describeMissingIndex(VertexQuery query) {
-        String property = query.filters().getFirst().key();
-        return !query.labels().isEmpty()
+    private static String describeMissingIndex(String elementEntry, List<String> labels, List<PropertyFilter> filters) {
+        String property = filters.getFirst().key();
+        return !labels.isEmpty()
                 ? "add the index %s with `schema apply`, and use a predicate that it serves"
-                        .formatted(query.labels().stream()
-                                .map(label -> "{label: %s, property: %s}".formatted(label, property))
+                        .formatted(labels.stream()
+                                .map(label -> "{%slabel: %s, property: %s}".formatted(elementEntry, label, property))
                                 .collect(Collectors.joining(" and ")))
-                : "name the label with hasLabel(), or add the index {property: %s} with `schema apply`"
-                        .formatted(property);
+                : "name the label with hasLabel(), or add the index {%sproperty: %s} with `schema apply`"
+                        .formatted(elementEntry, property);
     }
 
     private CompletableFuture<Page<T>> readFirstPage() {

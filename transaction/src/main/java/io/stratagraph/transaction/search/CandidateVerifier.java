@@ -119,10 +119,7 @@ final class CandidateVerifier {
 
     /** Returns an empty array if the scan visits no key of {@code vertex}. */
     private byte[] findFirstKey(VertexRecord vertex) {
-        List<Object> values = new ArrayList<>(1);
-        for (PropertyValue property : vertex.getValues(index.property())) {
-            values.add(property.value());
-        }
+        List<Object> values = PropertyValue.unwrapValues(index.getValues(vertex.properties()));
         List<byte[]> keys = index.encodeKeys(values);
         if (values.size() > 1 && hasMultiValuedKey) {
             return keys.getFirst();

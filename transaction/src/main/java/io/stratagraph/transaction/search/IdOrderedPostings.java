@@ -1,7 +1,6 @@
 package io.stratagraph.transaction.search;
 
 import io.stratagraph.model.ElementId;
-import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.protocol.index.KeyRange;
 import io.stratagraph.protocol.index.KeyRanges;
 import io.stratagraph.protocol.index.Postings;
@@ -48,10 +47,9 @@ final class IdOrderedPostings implements PostingSource {
     IdOrderedPostings(CandidateSource source, SearchOrder order) {
         this.order = order;
         this.idOrder = order.createIdComparator();
-        IndexDefinition index = source.getScan().index();
+
         SearchOrder.Cursor cursor = order.cursor();
-        this.cursorKey =
-                cursor != null && index.type().fits(cursor.value()) ? index.encodeValueKey(cursor.value()) : null;
+        this.cursorKey = cursor == null ? null : source.getScan().findOrderedKey(cursor.value());
         parts.add(new SmallGroups(source));
     }
 

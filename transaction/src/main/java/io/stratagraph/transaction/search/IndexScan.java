@@ -1,5 +1,6 @@
 package io.stratagraph.transaction.search;
 
+import io.stratagraph.model.query.ValuePredicate;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexKeys;
 import io.stratagraph.model.schema.IndexType;
@@ -18,14 +19,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * One way to find a superset of a search's results: every result has a posting of {@code index} in {@code ranges}.
  *
+ * @param fixedPrefix in an ordered scan of a composite index, the bytes before the key of the ordered component; otherwise empty
  * @param textCondition what the string of a key must satisfy, where the front server tests every value of the index
  */
 record IndexScan(
         IndexDefinition index,
         KeyRanges ranges,
         Shape shape,
+        byte[] fixedPrefix,
         @Nullable FuzzyWord fuzzyWord,
         @Nullable Predicate<String> textCondition) {
+
+    private static final byte[] NO_PREFIX = {};
 
     /** How narrow the ranges are, from the most to the least selective in the absence of statistics. */
     enum Shape {
@@ -33,20 +38,64 @@ record IndexScan(
         VALUES,
         BOUNDED_RANGE,
         OPEN_RANGE,
-        ALL_VALUES
+        ALL_VALUES;
+
+        /** Returns the shape of the values that pass all {@code predicates}, in an index that is not unique. */
+        static Shape classifyPredicates(List<ValuePredicate> predicates) {
+            boolean hasLowerBound = false;
+            boolean hasUpperBound = false;
+            for (ValuePredicate predicate : predicates) {
+                switch (predicate.operator()) {
+                    case EQ, WITHIN -> {
+                        return VALUES;
+                    }
+                    case GT, GTE -> hasLowerBound = true;
+                    case LT, LTE -> hasUpperBound = true;
+                    case STARTING_WITH -> {
+                        hasLowerBound = true;
+                        hasUpperBound = true;
+                    }
+                    case EXISTS, NEQ, WITHOUT -> {}
+                }
+            }
+            if (hasLowerBound && hasUpperBound) {
+                return BOUNDED_RANGE;
+            }
+            return hasLowerBound || hasUpperBound ? OPEN_RANGE : ALL_VALUES;
+        }
     }
 
     IndexScan(IndexDefinition index, KeyRanges ranges, Shape shape) {
         this(index, ranges, shape, null, null);
     }
 
+    IndexScan(
+            IndexDefinition index,
+            KeyRanges ranges,
+            Shape shape,
+            @Nullable FuzzyWord fuzzyWord,
+            @Nullable Predicate<String> textCondition) {
+        this(index, ranges, shape, NO_PREFIX, fuzzyWord, textCondition);
+    }
+
     /** Returns whether {@code index} keeps the two date types under different tags. */
     static boolean separatesDateTypes(IndexDefinition index) {
-        return index.keyFormat() == KeyFormat.LITERAL && index.type() == IndexType.DATETIME;
+        return index.keyFormat() == KeyFormat.LITERAL && index.getOnlyType() == IndexType.DATETIME;
     }
 
     IndexScan withRanges(KeyRanges newRanges) {
-        return new IndexScan(index, newRanges, shape);
+        return new IndexScan(index, newRanges, shape, fixedPrefix, null, null);
+    }
+
+    /** Returns the key of {@code value} in a scan that is ordered by the last property of its index, or null if that does not fit. */
+    byte @Nullable [] findOrderedKey(Object value) {
+        IndexType type = index.types().getLast();
+        if (!type.fits(value)) {
+            return null;
+        }
+        return index.isComposite()
+                ? CompositeRanges.concatenate(fixedPrefix, type.encodeKey(value))
+                : index.encodeValueKey(value);
     }
 
     /** Splits this scan into parts within which key order is that of {@link #createPostingOrder}. */

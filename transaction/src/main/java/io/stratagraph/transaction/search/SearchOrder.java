@@ -16,12 +16,14 @@ import org.jspecify.annotations.Nullable;
  * @param listsMultiValuedFirst whether the vertices with several values of the key precede all others if a filter tests that key.
  *     Otherwise such a vertex is listed at its first value that passes, which may be later than its first value
  * @param cursor excludes vertices before they are read, if {@code ties} is an order by id
+ * @param tieKeys the later components of a composite index, which order equal values before {@code ties} does
  */
 public record SearchOrder(
         PropertyOrder property,
         boolean listsMultiValuedFirst,
         Ties ties,
-        @Nullable Cursor cursor) {
+        @Nullable Cursor cursor,
+        List<String> tieKeys) {
     /** The order of vertices with equal values. */
     public enum Ties {
         /** That of {@link PropertyOrder}. */
@@ -38,11 +40,23 @@ public record SearchOrder(
         this(property, listsMultiValuedFirst, Ties.STORED, null);
     }
 
+    public SearchOrder(PropertyOrder property, boolean listsMultiValuedFirst, Ties ties, @Nullable Cursor cursor) {
+        this(property, listsMultiValuedFirst, ties, cursor, List.of());
+    }
+
     /** Compares vertices that have the property. */
     public Comparator<VertexRecord> createVertexComparator() {
         Comparator<Object> valueOrder = property.createValueComparator();
         Comparator<VertexRecord> byValue =
                 Comparator.comparing(vertex -> findPosition(vertex, valueOrder), Comparator.nullsFirst(valueOrder));
+        Comparator<@Nullable Object> ascending = Comparator.nullsFirst(GremlinValues::compareForOrder);
+        for (String key : tieKeys) {
+            byValue = byValue.thenComparing(
+                    vertex -> vertex.getValues(key).isEmpty()
+                            ? null
+                            : vertex.getValues(key).getFirst().value(),
+                    property.descending() ? ascending.reversed() : ascending);
+        }
         return byValue.thenComparing(VertexRecord::id, createIdComparator());
     }
 

@@ -8,6 +8,7 @@ import io.stratagraph.model.schema.IndexDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** How the index tier serves one search. It holds operands and index ids, so it serves one request. */
@@ -50,9 +51,17 @@ public final class SearchPlan {
         return termFilter;
     }
 
-    /** Returns the indexes that the search may read, as {@code label.property}. */
-    public List<String> getIndexNames() {
-        return scans.stream().map(scan -> scan.index().getName()).distinct().toList();
+    /** Names the indexes that the search may read. */
+    public String getDescription() {
+        return scans.stream()
+                .map(scan -> scan.index().getName())
+                .distinct()
+                .collect(Collectors.joining(" or ", "index ", ""));
+    }
+
+    /** Returns whether the results are edges, in the form that {@link io.stratagraph.model.graph.IndexedEdges} gives them. */
+    public boolean findsEdges() {
+        return scans.getFirst().index().coversEdges();
     }
 
     /** Returns a number from 0 that is lower for a plan that probably has fewer candidates. */
@@ -80,8 +89,10 @@ public final class SearchPlan {
         }
         List<String> keys = new ArrayList<>(propertyKeys);
         for (IndexScan source : List.of(scan, scans.getFirst())) {
-            if (!keys.contains(source.index().property())) {
-                keys.add(source.index().property());
+            for (String key : source.index().properties()) {
+                if (!keys.contains(key)) {
+                    keys.add(key);
+                }
             }
         }
         return new VertexQuery(conditions.labels(), conditions.filters(), true, keys);

@@ -3,8 +3,10 @@ package io.stratagraph.transaction.search;
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.ValuePredicate;
+import io.stratagraph.model.schema.ElementType;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexKeys;
+import io.stratagraph.model.schema.IndexScope;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.IpAddresses;
 import io.stratagraph.model.schema.Schema;
@@ -12,9 +14,9 @@ import io.stratagraph.protocol.index.KeyRange;
 import io.stratagraph.protocol.index.KeyRanges;
 import io.stratagraph.transaction.search.IndexScan.Shape;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the indexes and key ranges that can serve a search by property values. */
@@ -24,15 +26,16 @@ public final class SearchPlanner {
     private SearchPlanner() {}
 
     /**
-     * Plans the search for the vertices with {@code label} that pass all {@code filters}. Returns null if no index that
+     * Plans the search for the elements with {@code label} that pass all {@code filters}. Returns null if no index that
      * is ready at {@code timestamp} covers a filter or the order.
      *
-     * @param label {@link IndexDefinition#ANY_LABEL} for all vertices; null for several labels, which have no plan
+     * @param label {@link IndexDefinition#ANY_LABEL} for all labels; null for several labels, which have no plan
      * @param limited whether the caller needs only a prefix of the results
      */
     public static @Nullable SearchPlan plan(
             Schema schema,
             long timestamp,
+            ElementType element,
             @Nullable String label,
             List<PropertyFilter> filters,
             @Nullable SearchOrder order,
@@ -40,22 +43,29 @@ public final class SearchPlanner {
         if (label == null) {
             return null;
         }
-        List<IndexScan> scans = new ArrayList<>();
-        IndexScan orderScan = null;
+        String orderKey = order == null ? null : order.property().key();
+        List<ScanOption> options = new ArrayList<>();
         for (IndexDefinition index : schema.indexes()) {
-            if (!isNarrowestIndex(schema, timestamp, index, label) || !index.isReadyAt(timestamp)) {
+            if (index.scope().element() != element
+                    || !isNarrowestIndex(schema, timestamp, index, label)
+                    || !index.isReadyAt(timestamp)) {
                 continue;
             }
-            boolean ordersResults = order != null && order.property().key().equals(index.property());
-            IndexScan scan = planScan(index, filters, ordersResults);
-            if (ordersResults) {
-                orderScan = scan;
-            } else if (scan != null
-                    && (scan.shape() != Shape.ALL_VALUES || index.label().equals(label))) {
-                scans.add(scan);
+            ScanOption option = index.isComposite()
+                    ? CompositeRanges.planScan(index, filters, orderKey)
+                    : planScan(index, filters, orderKey);
+            if (option != null
+                    && (option.yieldsOrder()
+                            || option.scan().shape() != Shape.ALL_VALUES
+                            || index.label().equals(label))) {
+                options.add(option);
             }
         }
-        scans.sort(Comparator.comparing(IndexScan::shape));
+        options.sort(ScanOption.PREFERENCE);
+        ScanOption orderOption =
+                options.stream().filter(ScanOption::yieldsOrder).findFirst().orElse(null);
+        IndexScan orderScan = orderOption == null ? null : orderOption.scan();
+        List<IndexScan> scans = listAlternatives(options, orderOption);
         if (orderScan != null || (!scans.isEmpty() && scans.getFirst().shape() != Shape.ALL_VALUES)) {
             scans.removeIf(scan -> scan.shape() == Shape.ALL_VALUES);
         }
@@ -67,6 +77,19 @@ public final class SearchPlanner {
         return scans.isEmpty() ? null : new SearchPlan(label, filters, null, scans, null);
     }
 
+    /** Returns the scans of the sorted {@code options} besides {@code orderOption} that no other one makes useless. */
+    private static List<IndexScan> listAlternatives(List<ScanOption> options, @Nullable ScanOption orderOption) {
+        List<ScanOption> kept = new ArrayList<>();
+        for (ScanOption option : options) {
+            if (!option.equals(orderOption)
+                    && (orderOption == null || !orderOption.subsumes(option))
+                    && kept.stream().noneMatch(earlier -> earlier.subsumes(option))) {
+                kept.add(option);
+            }
+        }
+        return kept.stream().map(ScanOption::scan).collect(Collectors.toCollection(ArrayList::new));
+    }
+
     private static SearchPlan planOrder(
             String label,
             List<PropertyFilter> filters,
@@ -75,47 +98,55 @@ public final class SearchPlanner {
             SearchOrder order) {
         boolean listsMultiValuedFirst = orderScan.hasMultiValuedKey()
                 || (order.listsMultiValuedFirst() && orderScan.shape() != Shape.ALL_VALUES);
+        IndexDefinition index = orderScan.index();
+        List<String> tieKeys = index.properties()
+                .subList(
+                        index.properties().indexOf(order.property().key()) + 1,
+                        index.properties().size());
         List<IndexScan> scans = new ArrayList<>(otherScans);
         scans.addFirst(
-                listsMultiValuedFirst ? orderScan.withRanges(orderScan.ranges().union(MULTI_VALUED)) : orderScan);
+                listsMultiValuedFirst && index.scope().isVertexProperty()
+                        ? orderScan.withRanges(orderScan.ranges().union(MULTI_VALUED))
+                        : orderScan);
         // An index that needs a rebuild has several keys for one value.
-        SearchOrder.Ties ties = orderScan.index().needsRebuild() ? SearchOrder.Ties.STORED : order.ties();
+        SearchOrder.Ties ties = index.needsRebuild() || !tieKeys.isEmpty() ? SearchOrder.Ties.STORED : order.ties();
         return new SearchPlan(
                 label,
                 filters,
                 null,
                 scans,
-                new SearchOrder(order.property(), listsMultiValuedFirst, ties, order.cursor()));
+                new SearchOrder(order.property(), listsMultiValuedFirst, ties, order.cursor(), tieKeys));
     }
 
     /** Plans the search for the vertices that have, in any spelling, one of {@code values}, which fit {@code index}. */
     public static SearchPlan planOwnerSearch(IndexDefinition index, List<Object> values) {
-        KeyRanges ranges = index.type() == IndexType.IP
+        KeyRanges ranges = index.getOnlyType() == IndexType.IP
                 ? KeyRanges.unionOf(values.stream()
                         .map(value -> Objects.requireNonNull(IpAddresses.parse((String) value)))
                         .map(address -> KeyRange.ofPrefix(IndexKeys.encodeAddress(address)))
                         .toList())
-                : ValueRanges.forFilter(index, PropertyFilter.of(index.property(), Operator.WITHIN, values));
+                : ValueRanges.forFilter(index, PropertyFilter.of(index.getOnlyProperty(), Operator.WITHIN, values));
         return new SearchPlan(
                 index.label(), List.of(), null, List.of(new IndexScan(index, ranges, Shape.UNIQUE_VALUES)), null);
     }
 
-    /** An index on all vertices serves {@code label} unless that has a ready index of its own on the property. */
+    /** An index on all labels serves {@code label} unless that has a ready index of its own on the same properties. */
     private static boolean isNarrowestIndex(Schema schema, long timestamp, IndexDefinition index, String label) {
         if (index.label().equals(label) || !index.acceptsLabel(label)) {
             return index.acceptsLabel(label);
         }
-        IndexDefinition own = schema.findIndex(label, index.property());
+        IndexDefinition own = schema.findIndex(new IndexScope(index.scope().element(), label, index.properties()));
         return own == null || !own.isReadyAt(timestamp);
     }
 
-    private static @Nullable IndexScan planScan(
-            IndexDefinition index, List<PropertyFilter> filters, boolean ordersResults) {
+    private static @Nullable ScanOption planScan(
+            IndexDefinition index, List<PropertyFilter> filters, @Nullable String orderKey) {
+        boolean ordersResults = index.getOnlyProperty().equals(orderKey);
         KeyRanges ranges = KeyRanges.ALL_VALUES;
         List<ValuePredicate> predicates = new ArrayList<>();
         int filterCount = 0;
         for (PropertyFilter filter : filters) {
-            if (filter.key().equals(index.property())) {
+            if (filter.key().equals(index.getOnlyProperty())) {
                 ranges = ranges.intersect(ValueRanges.forFilter(index, filter));
                 predicates.addAll(filter.predicates());
                 filterCount++;
@@ -124,31 +155,12 @@ public final class SearchPlanner {
         if (filterCount == 0 && !ordersResults) {
             return null;
         }
+        Shape shape = Shape.classifyPredicates(predicates);
         // Different values of one vertex may satisfy different filters, with none of them in the intersection.
-        return new IndexScan(
-                index, filterCount > 1 ? ranges.union(MULTI_VALUED) : ranges, classifyPredicates(index, predicates));
-    }
-
-    private static Shape classifyPredicates(IndexDefinition index, List<ValuePredicate> predicates) {
-        boolean hasLowerBound = false;
-        boolean hasUpperBound = false;
-        for (ValuePredicate predicate : predicates) {
-            switch (predicate.operator()) {
-                case EQ, WITHIN -> {
-                    return index.unique() ? Shape.UNIQUE_VALUES : Shape.VALUES;
-                }
-                case GT, GTE -> hasLowerBound = true;
-                case LT, LTE -> hasUpperBound = true;
-                case STARTING_WITH -> {
-                    hasLowerBound = true;
-                    hasUpperBound = true;
-                }
-                case EXISTS, NEQ, WITHOUT -> {}
-            }
-        }
-        if (hasLowerBound && hasUpperBound) {
-            return Shape.BOUNDED_RANGE;
-        }
-        return hasLowerBound || hasUpperBound ? Shape.OPEN_RANGE : Shape.ALL_VALUES;
+        IndexScan scan = new IndexScan(
+                index,
+                filterCount > 1 && !index.coversEdges() ? ranges.union(MULTI_VALUED) : ranges,
+                shape == Shape.VALUES && index.unique() ? Shape.UNIQUE_VALUES : shape);
+        return new ScanOption(scan, shape == Shape.ALL_VALUES ? List.of() : index.properties(), ordersResults);
     }
 }

@@ -33,7 +33,7 @@ public final class TermSearchPlanner {
         String label = hasLabel ? getString(parameters, "label") : IndexDefinition.ANY_LABEL;
         IndexType type = mode.equals(TermFilter.CIDR_MODE) ? IndexType.IP : IndexType.TEXT;
         IndexDefinition index = getIndex(schema, timestamp, label, getString(parameters, "property"), type);
-        TermFilter filter = new TermFilter(index.property(), mode, getString(parameters, mode));
+        TermFilter filter = new TermFilter(index.getOnlyProperty(), mode, getString(parameters, mode));
         return new SearchPlan(label, List.of(), filter, planScans(index, filter), null);
     }
 
@@ -48,7 +48,7 @@ public final class TermSearchPlanner {
     private static IndexDefinition getIndex(
             Schema schema, long timestamp, String label, String property, IndexType type) {
         IndexDefinition index = schema.findIndexes(label, property).stream()
-                .filter(candidate -> candidate.type() == type && !candidate.isDropping())
+                .filter(candidate -> candidate.isVertexIndexOfType(type) && !candidate.isDropping())
                 .max(Comparator.comparing((IndexDefinition candidate) -> candidate.isReadyAt(timestamp))
                         .thenComparing(IndexDefinition::label))
                 .orElse(null);

@@ -11,9 +11,12 @@ import io.stratagraph.model.value.Dates;
 import io.stratagraph.model.value.GremlinValues;
 import io.stratagraph.protocol.index.KeyRange;
 import io.stratagraph.protocol.index.KeyRanges;
+import io.stratagraph.protocol.index.Postings;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,10 +61,51 @@ final class ValueRanges {
     private ValueRanges() {}
 
     static KeyRanges forFilter(IndexDefinition index, PropertyFilter filter) {
-        KeyRanges ranges = forPredicates(filter.predicates(), operand -> findNeighborhood(index.type(), operand));
+        KeyRanges ranges =
+                forPredicates(filter.predicates(), operand -> findNeighborhood(index.getOnlyType(), operand));
         return IndexScan.separatesDateTypes(index)
                 ? ranges.union(forPredicates(filter.predicates(), ValueRanges::findDateNeighborhood))
                 : ranges;
+    }
+
+    /** Returns the ranges of a component with {@code type}, whose one value must pass all {@code predicates}. */
+    static KeyRanges forComponent(IndexType type, List<ValuePredicate> predicates) {
+        return forPredicates(predicates, operand -> findNeighborhood(type, operand));
+    }
+
+    /**
+     * Returns distinct keys, all in {@code ranges}, that include that of each value of a component that passes {@code predicates}. Returns null unless one
+     * of those tests for equality, with operands that rounding cannot make equal to several values.
+     */
+    static @Nullable List<byte[]> findExactKeys(IndexType type, List<ValuePredicate> predicates, KeyRanges ranges) {
+        for (ValuePredicate predicate : predicates) {
+            Collection<?> operands = switch (predicate.operator()) {
+                case EQ -> List.of(predicate.operand());
+                case WITHIN -> (Collection<?>) predicate.operand();
+                default -> null;
+            };
+            List<byte[]> keys = operands == null ? null : findExactKeys(type, operands);
+            if (keys != null) {
+                return keys.stream().filter(ranges::contains).toList();
+            }
+        }
+        return null;
+    }
+
+    private static @Nullable List<byte[]> findExactKeys(IndexType type, Collection<?> operands) {
+        Set<byte[]> keys = new TreeSet<>(Postings.ASCENDING);
+        for (Object operand : operands) {
+            Neighborhood neighborhood = operand == null ? null : findNeighborhood(type, operand);
+            if (operand == null || neighborhood == null) {
+                continue;
+            }
+            if (!neighborhood.exact() || (operand instanceof Number && !type.fits(operand))) {
+                return null;
+            }
+            // A string that is no address has the key of a mismatch, which no range contains.
+            keys.add(type.encodeKey(operand));
+        }
+        return List.copyOf(keys);
     }
 
     private static KeyRanges forPredicates(List<ValuePredicate> predicates, Locator locator) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.IndexScope;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.KeyFormat;
 import io.stratagraph.protocol.index.KeyRanges;
@@ -71,7 +72,8 @@ class ValueRangesTest {
     @EnumSource(IndexType.class)
     void containsKeyOfEveryMatchingValue(IndexType type) {
         for (KeyFormat format : KeyFormat.values()) {
-            assertContainsMatchingKeys(new IndexDefinition(0, "label", "key", type, false, format, 0));
+            assertContainsMatchingKeys(new IndexDefinition(
+                    0, IndexScope.ofVertexProperty("label", "key"), List.of(type), false, format, 0));
         }
     }
 

@@ -46,7 +46,7 @@ final class GraphChecker {
                                         transaction.getReader().findVertices(VertexQuery.LABEL, 1), VertexRecord::label)
                                 .thenCombine(
                                         countLabels(
-                                                transaction.getReader().scanEdges(List.of(), List.of()),
+                                                transaction.getReader().findEdges(List.of(), List.of()),
                                                 edge -> edge.key().label()),
                                         LabelCounts::new))
                 .thenCombine(

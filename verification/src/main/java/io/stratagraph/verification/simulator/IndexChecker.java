@@ -102,7 +102,7 @@ final class IndexChecker {
     }
 
     private static Stream<String> derivePostings(IndexDefinition index, VertexRecord vertex) {
-        List<Object> values = vertex.getValues(index.property()).stream()
+        List<Object> values = index.getValues(vertex.properties()).stream()
                 .map(PropertyValue::value)
                 .toList();
         return index.encodeKeys(values).stream().map(key -> formatPosting(key, vertex.id()));

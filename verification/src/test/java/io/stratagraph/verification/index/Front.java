@@ -17,6 +17,7 @@ import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.IndexScope;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.KeyFormat;
 import io.stratagraph.model.schema.Schema;
@@ -138,7 +139,13 @@ public final class Front {
         List<IndexDefinition> definitions = new ArrayList<>();
         for (SchemaSpec.Index index : indexes) {
             definitions.add(new IndexDefinition(
-                    definitions.size(), LABEL, index.property(), index.type(), index.unique(), KeyFormat.LITERAL, 0));
+                    definitions.size(),
+                    IndexScope.ofVertexProperty(
+                            LABEL, index.scope().properties().getFirst()),
+                    index.types(),
+                    index.unique(),
+                    KeyFormat.LITERAL,
+                    0));
         }
         Schema schema = new Schema(1, definitions.size(), definitions, List.of());
         assertThat(run(() -> view.callMetadataLeader(MetadataProtocol.SET_SCHEMA, schema)))

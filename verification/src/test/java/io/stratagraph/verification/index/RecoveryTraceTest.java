@@ -20,6 +20,7 @@ import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.IndexScope;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.admin.ApplyOptions;
@@ -268,7 +269,7 @@ class RecoveryTraceTest {
         assertThat(newFront.view
                         .getMap()
                         .schema()
-                        .findIndex(LABEL, "phone")
+                        .findIndex(IndexScope.ofVertexProperty(LABEL, "phone"))
                         .isReadyAt(newFront.view.getLatestTimestamp()))
                 .isTrue();
     }
@@ -530,7 +531,7 @@ class RecoveryTraceTest {
     /** Returns an unused value whose claim is in {@code partition}. */
     private String allocateEmail(int partition) {
         ClusterMap map = front.view.getMap();
-        IndexDefinition index = map.schema().findIndex(LABEL, EMAIL);
+        IndexDefinition index = map.schema().findIndex(IndexScope.ofVertexProperty(LABEL, EMAIL));
         return Stream.generate(() -> "user" + nextNumber++)
                 .filter(email -> map.getPartitionOfSlot(index.deriveClaimKeys(Front.toProperties(email))
                                 .getFirst()

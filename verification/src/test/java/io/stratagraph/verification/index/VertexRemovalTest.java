@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.schema.ElementType;
 import io.stratagraph.model.schema.ExpiryRule;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.SchemaSpec;
@@ -28,7 +29,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Expiry and interrupted drops end in time, whatever the sizes of the edges and the number of drops. */
 class VertexRemovalTest {
     private static final SchemaSpec EXPIRY = new SchemaSpec(
-            List.of(), List.of(), List.of(new ExpiryRule(ExpiryRule.Element.VERTEX, Front.LABEL, Front.KEY, 60)));
+            List.of(), List.of(), List.of(new ExpiryRule(ElementType.VERTEX, Front.LABEL, Front.KEY, 60)));
     private static final long OLD_MILLIS = 1_500_000_000_000L;
 
     private final IndexCluster cluster = new IndexCluster(7, 2, 1);

@@ -119,7 +119,7 @@ class WrittenElementSearchTest {
     private List<EdgeRecord> findEdges(GraphTransaction transaction) {
         return front.run(() -> transaction
                 .getReader()
-                .scanEdges(List.of(LABEL), List.of(FILTERS))
+                .findEdges(List.of(LABEL), List.of(FILTERS))
                 .thenCompose(page -> page.collectItems(10)));
     }
 }

@@ -43,6 +43,7 @@ class NodeWireFormatTest {
     /** Names are not sent, so they may change. Each released name, with the current one; longer names come first. */
     private static final String[][] RENAMES = {
         {"WaiverProtocol.Waiver", "ElectionConsentProtocol.ElectionConsent"},
+        {"ExpiryRule.Element", "ElementType"},
         {"WaiverProtocol", "ElectionConsentProtocol"},
         {"waiveVoters", "giveElectionConsent"},
         {"waivedVoters", "omittedVoters"},

@@ -8,6 +8,11 @@ import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.query.NumberSummary;
 import io.stratagraph.model.query.TermFilter;
+import io.stratagraph.model.schema.ElementType;
+import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.IndexScope;
+import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.model.schema.KeyFormat;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.protocol.transaction.PrepareRecord;
@@ -54,6 +59,29 @@ final class WireLayouts {
      */
     private static final List<Class<?>> EXTENDED_TYPES = List.of(Schema.class);
 
+    /** The components that the codec of {@link IndexDefinition} writes for an index on one property of vertices, which is the released layout. */
+    private record VertexPropertyIndex(
+            int id,
+            String label,
+            String property,
+            IndexType type,
+            boolean unique,
+            KeyFormat keyFormat,
+            long readyTimestamp) {
+        IndexDefinition toDefinition() {
+            return new IndexDefinition(
+                    id, IndexScope.ofVertexProperty(label, property), List.of(type), unique, keyFormat, readyTimestamp);
+        }
+    }
+
+    private static final IndexDefinition COMPOSITE_EDGE_INDEX = new IndexDefinition(
+            1,
+            new IndexScope(ElementType.EDGE, "s2", List.of("s3", "s4")),
+            List.of(IndexType.LONG, IndexType.DATETIME),
+            false,
+            KeyFormat.CANONICAL,
+            5);
+
     private final Map<String, Class<?>> typesByName = new HashMap<>();
     private final Map<String, String> definitionsByName = new TreeMap<>();
 
@@ -76,6 +104,13 @@ final class WireLayouts {
         Class<?> knownType = typesByName.putIfAbsent(name, type);
         if (knownType != null) {
             assertThat(knownType).as("The only message type with name=%s", name).isEqualTo(type);
+        } else if (type == IndexDefinition.class) {
+            definitionsByName.put(
+                    name, describeClass(name, VertexPropertyIndex.class) + " samples " + encodeSamples(type));
+            definitionsByName.put(
+                    name + " extended",
+                    describeClass(name, type) + " samples "
+                            + HexFormat.of().formatHex(IndexDefinition.CODEC.toBytes(COMPOSITE_EDGE_INDEX)));
         } else if (EXTENDED_TYPES.contains(type)) {
             int componentCount = type.getRecordComponents().length;
             definitionsByName.put(name, describeExtendedRecord(name, type, componentCount - 1));
@@ -140,6 +175,9 @@ final class WireLayouts {
         if (rawType == PreparedTransaction.class) {
             return new PreparedTransaction(
                     (PrepareRecord) createRecord(PrepareRecord.class, counter), counter.incrementAndGet(), null);
+        }
+        if (rawType == IndexDefinition.class) {
+            return ((VertexPropertyIndex) createRecord(VertexPropertyIndex.class, counter)).toDefinition();
         }
         if (rawType.isRecord()) {
             return createRecord(rawType, counter);

@@ -199,8 +199,8 @@ final class ShardVerifier {
                 missing.size(),
                 extra.size(),
                 unlistedBuckets.isEmpty(),
-                nameVertices(missing),
-                nameVertices(extra));
+                nameElements(index, missing),
+                nameElements(index, extra));
     }
 
     private static Set<byte[]> subtractDigest(PostingDigest digest, PostingDigest excluded) {
@@ -210,9 +210,9 @@ final class ShardVerifier {
         return postings;
     }
 
-    private static List<String> nameVertices(Set<byte[]> postings) {
+    private static List<String> nameElements(IndexDefinition index, Set<byte[]> postings) {
         return postings.stream()
-                .map(posting -> Postings.getVertexId(posting).toString())
+                .map(posting -> Postings.formatElementId(index, posting))
                 .distinct()
                 .limit(MAX_NAMED_VERTEX_COUNT)
                 .toList();

@@ -1,7 +1,6 @@
 package io.stratagraph.front.admin.schema;
 
 import io.stratagraph.front.admin.index.ReplicaClient;
-import io.stratagraph.model.ElementId;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.schema.IndexDefinition;
@@ -11,7 +10,6 @@ import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.index.KeyRanges;
 import io.stratagraph.protocol.index.PostingScan;
-import io.stratagraph.protocol.index.Postings;
 import io.stratagraph.protocol.index.ReplicaStatus;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
@@ -91,10 +89,6 @@ final class BuildSteps {
                                         < MAX_BATCH_BYTES));
     }
 
-    static List<ElementId> getVertexIds(List<byte[]> postings) {
-        return postings.stream().map(Postings::getVertexId).distinct().toList();
-    }
-
     /** Makes those of {@code finished} that are still building ready, in place of the indexes that they follow. */
     CompletableFuture<?> markReady(List<IndexDefinition> finished) {
         return view.getTimestamp()
@@ -104,7 +98,7 @@ final class BuildSteps {
                         if (position >= 0) {
                             indexes.set(position, index.withReadyTimestamp(timestamp));
                             indexes.subList(0, position)
-                                    .removeIf(replaced -> replaced.covers(index.label(), index.property()));
+                                    .removeIf(replaced -> replaced.scope().equals(index.scope()));
                         }
                     }
                 }));
@@ -125,7 +119,7 @@ final class BuildSteps {
                             .filter(replaced -> !replaced.isBuilding() && replaced.overlapsUniqueIndex(failed))
                             .forEach(replaced -> {
                                 Predicate<IndexDefinition> isVersion =
-                                        index -> index.covers(replaced.label(), replaced.property());
+                                        index -> index.scope().equals(replaced.scope());
                                 indexes.removeIf(isVersion.and(index -> !index.unique()));
                                 if (indexes.stream().noneMatch(isVersion)) {
                                     indexes.add(replaced.withReadyTimestamp(timestamp));

@@ -51,14 +51,14 @@ final class DropGuard {
 
     /** The change that began the replacement had the consent. */
     private static boolean isReplacedAsRequested(IndexDefinition existing, Schema schema, SchemaSpec target) {
-        return schema.findIndexVersions(existing.label(), existing.property()).stream()
+        return schema.findIndexVersions(existing.scope()).stream()
                 .anyMatch(version -> version.isBuilding() && target.indexes().contains(SchemaSpec.Index.of(version)));
     }
 
     private static boolean preservesIndex(SchemaSpec.Index index, IndexDefinition existing, boolean keepExisting) {
-        return existing.covers(index.label(), index.property())
+        return existing.scope().equals(index.scope())
                 && (index.unique() || !existing.unique())
-                && (index.type() == existing.type() || !keepExisting);
+                && (index.types().equals(existing.types()) || !keepExisting);
     }
 
     private static boolean preservesRule(ExpiryRule rule, ExpiryRule existing) {

@@ -1,6 +1,5 @@
 package io.stratagraph.front.admin.schema;
 
-import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.MalformedDataException;
@@ -12,6 +11,7 @@ import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.admin.BuildProgress;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.index.KeyRanges;
+import io.stratagraph.protocol.index.Postings;
 import io.stratagraph.protocol.index.ReplicaStatus;
 import io.stratagraph.protocol.storage.StorageMethods;
 import io.stratagraph.protocol.storage.StorageMethods.EdgeOrderProgress;
@@ -144,14 +144,21 @@ public final class IndexActivator {
             List<IndexDefinition> building, List<List<byte[]>> mismatchesByIndex) {
         for (int i = 0; i < building.size(); i++) {
             IndexDefinition index = building.get(i);
-            List<ElementId> vertexIds = BuildSteps.getVertexIds(mismatchesByIndex.get(i));
-            if (!vertexIds.isEmpty()) {
-                String detail = "index=%s was not added: %s vertices have a value that does not fit type=%s: %s"
+            List<String> ids = mismatchesByIndex.get(i).stream()
+                    .map(posting -> Postings.formatElementId(index, posting))
+                    .distinct()
+                    .toList();
+            if (!ids.isEmpty()) {
+                String detail = "index=%s was not added: %s %s have a value that does not fit type=%s%s: %s"
                         .formatted(
                                 index.getName(),
-                                formatCount(vertexIds.size()),
-                                index.type().getName(),
-                                vertexIds);
+                                formatCount(ids.size()),
+                                index.coversEdges() ? "edges" : "vertices",
+                                index.formatTypes(),
+                                index.isComposite() && !index.coversEdges()
+                                        ? ", or several values of one property"
+                                        : "",
+                                ids);
                 return dropFailedIndex(index, StratagraphException.invalidRequest(detail));
             }
         }

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /**
- * Refuses a new index on a label that only edges have, because indexes cover vertices.
+ * Refuses a new index on vertices with a label that only edges have.
  *
  * <p>Storage keeps no list of labels, so the check scans a bounded number of vertices and edges. If it has not seen
  * every vertex, it refuses only an index whose property an edge has too.
@@ -47,7 +47,7 @@ final class IndexLabelCheck {
 
     private static CompletableFuture<Boolean> checkEdges(
             GraphReader reader, List<IndexDefinition> indexes, boolean hasSeenAllVertices) {
-        return reader.scanEdges(
+        return reader.findEdges(
                         indexes.stream().map(IndexDefinition::label).distinct().toList(), List.of())
                 .thenCompose(page -> visitPages(page, MAX_PAGE_COUNT, edges -> {
                     edges.forEach(edge -> checkEdge(edge, indexes, hasSeenAllVertices));
@@ -58,11 +58,11 @@ final class IndexLabelCheck {
     private static void checkEdge(EdgeRecord edge, List<IndexDefinition> indexes, boolean hasSeenAllVertices) {
         for (IndexDefinition index : indexes) {
             if (edge.key().label().equals(index.label())
-                    && (hasSeenAllVertices || edge.properties().containsKey(index.property()))) {
+                    && (hasSeenAllVertices || edge.properties().keySet().containsAll(index.properties()))) {
                 throw StratagraphException.invalidRequest(
-                        ("Nothing was changed: index=%s would have no effect, because indexes cover vertices and only"
-                                        + " edges have label=%s. To make edges unique, supply their ids; to search the edges of"
-                                        + " a vertex by a property, use edge_order")
+                        ("Nothing was changed: index=%s would have no effect, because it covers vertices and only"
+                                        + " edges have label=%s. To search those edges, add `element: edge` to its entry; to make them"
+                                        + " unique, supply their ids")
                                 .formatted(index.getName(), index.label()));
             }
         }

@@ -34,6 +34,7 @@ final class SchemaApplier {
                     List<IndexDefinition> newIndexes = spec.applyTo(transaction.getSchema()).indexes().stream()
                             .filter(index ->
                                     index.id() >= transaction.getSchema().nextIndexId()
+                                            && !index.coversEdges()
                                             && !index.label().equals(IndexDefinition.ANY_LABEL))
                             .toList();
                     return IndexLabelCheck.checkLabels(transaction.getReader(), newIndexes);

@@ -46,6 +46,12 @@ public final class SchemaStore {
                         throw StratagraphException.invalidRequest(
                                 "The change feed needs feature version 4; run `cluster upgrade finalize` first");
                     }
+                    if (!view.getMap().featureVersion().hasCompositeAndEdgeIndexes()
+                            && !spec.indexes().stream()
+                                    .allMatch(index -> index.scope().isVertexProperty())) {
+                        throw StratagraphException.invalidRequest(
+                                "Composite and edge indexes need feature version 4; run `cluster upgrade finalize` first");
+                    }
                     Plan plan = planChange(schema, spec, options);
                     if (options.dryRun()) {
                         return schema;

@@ -3,6 +3,7 @@ package io.stratagraph.front.admin.schema;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.schema.EdgeOrder;
+import io.stratagraph.model.schema.ElementType;
 import io.stratagraph.model.schema.ExpiryRule;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.Schema;
@@ -94,6 +95,6 @@ class DropGuardTest {
 
     private static SchemaSpec createExpirySpec(String property, long afterSeconds) {
         return new SchemaSpec(
-                List.of(), List.of(), List.of(new ExpiryRule(ExpiryRule.Element.EDGE, "paid", property, afterSeconds)));
+                List.of(), List.of(), List.of(new ExpiryRule(ElementType.EDGE, "paid", property, afterSeconds)));
     }
 }

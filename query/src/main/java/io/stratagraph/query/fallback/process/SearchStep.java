@@ -79,7 +79,7 @@ final class SearchStep<S, E extends Element> extends GraphStep<S, E> {
             return (Iterator<E>) (returnsVertex() ? search.getVertices(clientIds) : search.getEdges(clientIds));
         }
         if (returnsEdge()) {
-            return (Iterator<E>) search.scanEdges(conditions.toQuery());
+            return (Iterator<E>) search.findEdges(conditions.toQuery());
         }
         ElementSearch.Hits hits = search.findVertices(conditions.toQuery(), disjunctions, order, limit);
         Iterator<E> vertices = (Iterator<E>) hits.vertices();
@@ -135,7 +135,9 @@ final class SearchStep<S, E extends Element> extends GraphStep<S, E> {
     public String toString() {
         String access = hasIds()
                 ? "by id"
-                : returnsEdge() ? "scan" : graph.getSearch().describeSearch(conditions.toQuery(), disjunctions, order);
+                : returnsEdge()
+                        ? graph.getSearch().describeEdgeSearch(conditions.toQuery())
+                        : graph.getSearch().describeSearch(conditions.toQuery(), disjunctions, order);
         return StringFactory.stepString(
                 this,
                 returnsVertex() ? "vertex" : "edge",

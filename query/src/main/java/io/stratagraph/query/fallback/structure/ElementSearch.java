@@ -89,9 +89,9 @@ public final class ElementSearch {
     }
 
     /** Returns the edges that have the labels and pass the filters of {@code conditions}. */
-    public Iterator<Edge> scanEdges(VertexQuery conditions) {
+    public Iterator<Edge> findEdges(VertexQuery conditions) {
         Iterator<Edge> edges =
-                iterateEdges(bridge.read(reader -> reader.scanEdges(conditions.labels(), conditions.filters())));
+                iterateEdges(bridge.read(reader -> reader.findEdges(conditions.labels(), conditions.filters())));
         registrar.registerEdgeSearch(conditions, edges);
         return edges;
     }
@@ -163,6 +163,12 @@ public final class ElementSearch {
             VertexSearch search = ordered != null ? ordered : reader.planSearch(query, disjunctions);
             return CompletableFuture.completedFuture(search.getDescription());
         });
+    }
+
+    /** Names the access path that {@link #findEdges} takes. */
+    public String describeEdgeSearch(VertexQuery conditions) {
+        return bridge.callOnLoop(reader -> CompletableFuture.completedFuture(
+                reader.planEdgeSearch(conditions.labels(), conditions.filters()).getDescription()));
     }
 
     /** Runs {@code g.call('search', parameters)}. */

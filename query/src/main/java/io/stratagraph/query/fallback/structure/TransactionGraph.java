@@ -242,7 +242,7 @@ public final class TransactionGraph implements Graph {
 
     @Override
     public Iterator<Edge> edges(Object... ids) {
-        return ids.length > 0 ? search.getEdges(Arrays.asList(ids)) : search.scanEdges(VertexQuery.WHOLE);
+        return ids.length > 0 ? search.getEdges(Arrays.asList(ids)) : search.findEdges(VertexQuery.WHOLE);
     }
 
     @Override

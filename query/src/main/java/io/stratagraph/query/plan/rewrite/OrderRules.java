@@ -2,7 +2,6 @@ package io.stratagraph.query.plan.rewrite;
 
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.Operator;
-import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.query.language.TieBreaker;
 import io.stratagraph.query.plan.ElementFilter;
@@ -119,6 +118,7 @@ final class OrderRules {
     private boolean mayHaveOrder(PlanNode source) {
         return switch (source) {
             case Search search -> search.limit() == PlanNode.UNBOUNDED;
+            case PlanNode.EdgeScan _ -> !query.isMutating();
             case Expand expand ->
                 !query.isMutating()
                         && LookupRules.readsWholeLists(expand)
@@ -130,14 +130,17 @@ final class OrderRules {
 
     private void planOrderedRead(int start, boolean hasSingleInput) {
         PlanNode source = plan.get(start);
-        boolean readsOnce = hasSingleInput
-                && (source instanceof Search search ? search.filter().labels() : ((Expand) source).queries()).size()
-                        <= 1;
-        List<PropertyFilter> filters = source instanceof Search search
-                ? search.filter().filters()
-                : ((Expand) source).getQuery().filters();
+        ElementFilter filter = switch (source) {
+            case Search search -> search.filter();
+            case PlanNode.EdgeScan scan -> scan.filter();
+            default ->
+                ElementFilter.ofPushdown(List.of(), ((Expand) source).getQuery().filters());
+        };
+        boolean readsOnce =
+                hasSingleInput && (source instanceof Expand expand ? expand.queries() : filter.labels()).size() <= 1;
         ValueTracker tracker = new ValueTracker(
-                query.stepLabels(), ElementFilter.ofPushdown(List.of(), filters).getTestedKeys());
+                query.stepLabels(),
+                ElementFilter.ofPushdown(List.of(), filter.filters()).getTestedKeys());
         int end = start + 1;
         for (; end < plan.size() && isStateless(plan.get(end), tracker, readsOnce); end++) {
             if (!(plan.get(end) instanceof Dedup)) {
@@ -146,7 +149,7 @@ final class OrderRules {
         }
         PlanNode consumer = end < plan.size() ? plan.get(end) : null;
         Sort sort =
-                consumer instanceof Sort found ? found : source instanceof Search ? findExtremumSort(consumer) : null;
+                consumer instanceof Sort found ? found : source instanceof Expand ? null : findExtremumSort(consumer);
         ReadOrder order = sort == null || Plans.isRandom(sort) ? null : findOrder(source, sort, tracker);
         if (sort == null || order == null || hasOtherCorrelation(source, order)) {
             return;

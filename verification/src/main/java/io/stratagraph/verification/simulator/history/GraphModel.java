@@ -138,7 +138,7 @@ public final class GraphModel {
     private boolean hasDuplicate(IndexDefinition index) {
         Map<Object, ElementId> owners = new HashMap<>();
         for (VertexRecord vertex : vertices.values()) {
-            for (PropertyValue property : vertex.getValues(index.property())) {
+            for (PropertyValue property : index.getValues(vertex.properties())) {
                 if (vertex.label().equals(index.label())
                         && !owners.computeIfAbsent(property.value(), value -> vertex.id())
                                 .equals(vertex.id())) {

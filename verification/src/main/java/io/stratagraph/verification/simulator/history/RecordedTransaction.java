@@ -9,6 +9,7 @@ import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.IndexScope;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.transaction.GraphReader;
@@ -205,7 +206,7 @@ public final class RecordedTransaction {
             Map<String, String> parameters, Predicate<VertexRecord> matches) {
         String label = Objects.requireNonNull(parameters.get("label"));
         String property = Objects.requireNonNull(parameters.get("property"));
-        if (transaction.getSchema().findIndex(label, property) == null) {
+        if (transaction.getSchema().findIndex(IndexScope.ofVertexProperty(label, property)) == null) {
             attempt.addSearchWithoutIndex(label, property);
         }
         return recordSearch(
@@ -214,7 +215,7 @@ public final class RecordedTransaction {
 
     /** Scans all edges with {@code label} that pass {@code filter}. */
     public CompletableFuture<List<EdgeRecord>> scanEdges(String label, PropertyFilter filter) {
-        return recordRead(reader -> reader.scanEdges(List.of(label), List.of(filter)))
+        return recordRead(reader -> reader.findEdges(List.of(label), List.of(filter)))
                 .thenCompose(page -> page.collectItems(Integer.MAX_VALUE))
                 .thenApply(actual -> {
                     Consumer<GraphModel> check = model -> Results.checkSelection(

@@ -15,6 +15,7 @@ import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.EdgeOrder;
+import io.stratagraph.model.schema.ElementType;
 import io.stratagraph.model.schema.ExpiryRule;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
@@ -83,8 +84,8 @@ public final class ExpiryWorkload {
                                 false)),
                 random.nextBoolean() ? List.of(new EdgeOrder(Accounts.PAID, TIME)) : List.of(),
                 List.of(
-                        new ExpiryRule(ExpiryRule.Element.VERTEX, SESSION, TIME, afterSeconds),
-                        new ExpiryRule(ExpiryRule.Element.EDGE, Accounts.PAID, TIME, afterSeconds)));
+                        new ExpiryRule(ElementType.VERTEX, SESSION, TIME, afterSeconds),
+                        new ExpiryRule(ElementType.EDGE, Accounts.PAID, TIME, afterSeconds)));
     }
 
     public CompletableFuture<?> createAccounts() {

@@ -37,7 +37,9 @@ public final class SchemaOperator {
     public void changeSchema() {
         List<SchemaSpec.Index> indexes = new ArrayList<>();
         for (IndexDefinition index : Accounts.SCHEMA.indexes()) {
-            if (index.type() == IndexType.IP || index.type() == IndexType.TEXT || random.nextBoolean()) {
+            if (index.isVertexIndexOfType(IndexType.IP)
+                    || index.isVertexIndexOfType(IndexType.TEXT)
+                    || random.nextBoolean()) {
                 indexes.add(SchemaSpec.Index.of(index));
             }
         }
