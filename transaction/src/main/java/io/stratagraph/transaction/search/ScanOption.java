@@ -12,8 +12,8 @@ import java.util.List;
 record ScanOption(IndexScan scan, List<String> narrowedKeys, boolean yieldsOrder) {
     /** The narrowest shape comes first, then more narrowed properties, then shorter keys. */
     static final Comparator<ScanOption> PREFERENCE = Comparator.comparing((ScanOption option) -> option.scan.shape())
-            .thenComparing(option -> -option.narrowedKeys.size())
-            .thenComparing(option -> option.scan.index().types().size());
+            .thenComparingInt(option -> -option.narrowedKeys.size())
+            .thenComparingInt(option -> option.scan.index().types().size());
 
     /** Returns whether {@code other} has at least the candidates of this option, so that reading it cannot pay. */
     boolean subsumes(ScanOption other) {

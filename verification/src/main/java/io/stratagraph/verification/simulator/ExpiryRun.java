@@ -111,7 +111,7 @@ public final class ExpiryRun {
     private void checkFinalState(ExpiryChecker.Graph graph) {
         IndexChecker indexChecker = new IndexChecker(cluster);
         indexChecker.waitUntilExact();
-        indexChecker.comparePostings(graph.vertices());
+        indexChecker.comparePostings(graph.vertices(), graph.edges());
         GraphChecker.requireNoDifference(cluster);
     }
 }

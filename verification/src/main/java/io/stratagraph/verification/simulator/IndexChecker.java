@@ -3,7 +3,8 @@ package io.stratagraph.verification.simulator;
 import io.stratagraph.front.admin.index.IndexVerifier;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
-import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.IndexedEdges;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.protocol.admin.VerificationReport;
@@ -26,6 +27,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -49,10 +51,10 @@ final class IndexChecker {
         });
     }
 
-    /** Reads the unverified postings of every replica, and compares them with {@code vertices} independently. */
-    void comparePostings(List<VertexRecord> vertices) {
+    /** Reads the unverified postings of every replica, and compares them with {@code vertices} and {@code edges} independently. */
+    void comparePostings(List<VertexRecord> vertices, List<EdgeRecord> edges) {
         waitUntilNoProblem("a replica refuses searches", () -> {
-            compareAllReplicas(vertices);
+            compareAllReplicas(vertices, edges);
             return List.of();
         });
     }
@@ -68,15 +70,19 @@ final class IndexChecker {
         });
     }
 
-    private void compareAllReplicas(List<VertexRecord> vertices) {
+    private void compareAllReplicas(List<VertexRecord> vertices, List<EdgeRecord> edges) {
         long timestamp = callFront(front -> front.view().getTimestamp());
         ClusterMap map = cluster.getReadyFronts().getFirst().view().getMap();
         for (ShardPlacement shard : map.shards()) {
             for (IndexDefinition index : map.schema().indexes()) {
-                List<String> expected = vertices.stream()
-                        .filter(vertex -> shard.partitions()
-                                .contains(map.getPartitionOfSlot(vertex.id().getSlot())))
-                        .filter(vertex ->
+                Predicate<ElementId> isInShard =
+                        id -> shard.partitions().contains(map.getPartitionOfSlot(id.getSlot()));
+                Stream<VertexRecord> elements = index.coversEdges()
+                        ? edges.stream()
+                                .filter(edge -> isInShard.test(edge.key().outVertex()))
+                                .map(IndexedEdges::convertToRecord)
+                        : vertices.stream().filter(vertex -> isInShard.test(vertex.id()));
+                List<String> expected = elements.filter(vertex ->
                                 index.label().isEmpty() || index.label().equals(vertex.label()))
                         .flatMap(vertex -> derivePostings(index, vertex))
                         .sorted()
@@ -102,10 +108,7 @@ final class IndexChecker {
     }
 
     private static Stream<String> derivePostings(IndexDefinition index, VertexRecord vertex) {
-        List<Object> values = index.getValues(vertex.properties()).stream()
-                .map(PropertyValue::value)
-                .toList();
-        return index.encodeKeys(values).stream().map(key -> formatPosting(key, vertex.id()));
+        return index.computeKeys(vertex).stream().map(key -> formatPosting(key, vertex.id()));
     }
 
     private List<String> readPostings(String replica, SearchRequest request) {

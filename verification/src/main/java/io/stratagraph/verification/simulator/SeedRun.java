@@ -35,6 +35,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -281,7 +282,13 @@ public final class SeedRun {
         executeOperation(workload.readEverything());
         indexChecker.waitUntilExact();
         indexChecker.comparePostings(
-                runQuery(transaction -> transaction.findVertices(Accounts.ALL_VERTICES, null, Integer.MAX_VALUE)));
+                runQuery(transaction -> transaction.findVertices(Accounts.ALL_VERTICES, null, Integer.MAX_VALUE)),
+                Stream.of(Accounts.PAID, Accounts.KNOWS)
+                        .flatMap(
+                                label -> runQuery(
+                                        transaction -> transaction.findEdges(label, List.of(), null, Integer.MAX_VALUE))
+                                        .stream())
+                        .toList());
         GraphChecker.requireNoDifference(cluster);
         executeOperation(workload.dropEverything());
         executeOperation(workload.readEverything());

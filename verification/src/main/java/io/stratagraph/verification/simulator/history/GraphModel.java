@@ -138,15 +138,25 @@ public final class GraphModel {
     private boolean hasDuplicate(IndexDefinition index) {
         Map<Object, ElementId> owners = new HashMap<>();
         for (VertexRecord vertex : vertices.values()) {
-            for (PropertyValue property : index.getValues(vertex.properties())) {
+            for (Object value : listUniqueValues(index, vertex)) {
                 if (vertex.label().equals(index.label())
-                        && !owners.computeIfAbsent(property.value(), value -> vertex.id())
-                                .equals(vertex.id())) {
+                        && !owners.computeIfAbsent(value, _ -> vertex.id()).equals(vertex.id())) {
                     return true;
                 }
             }
         }
         return false;
+    }
+
+    /** A composite value is unique only if it has every component. */
+    private static List<?> listUniqueValues(IndexDefinition index, VertexRecord vertex) {
+        List<List<Object>> components = index.properties().stream()
+                .map(key -> PropertyValue.unwrapValues(vertex.getValues(key)))
+                .toList();
+        if (components.size() == 1) {
+            return components.getFirst();
+        }
+        return components.stream().anyMatch(List::isEmpty) ? List.of() : List.of(components);
     }
 
     @Override

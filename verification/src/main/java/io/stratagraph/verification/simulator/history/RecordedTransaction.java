@@ -12,6 +12,7 @@ import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.IndexScope;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.transaction.EdgeSearch;
 import io.stratagraph.transaction.GraphReader;
 import io.stratagraph.transaction.GraphTransaction;
 import io.stratagraph.transaction.Isolation;
@@ -213,19 +214,29 @@ public final class RecordedTransaction {
                 VertexQuery.WHOLE, reader -> reader.planTermSearch(parameters), matches, Integer.MAX_VALUE, null);
     }
 
-    /** Scans all edges with {@code label} that pass {@code filter}. */
-    public CompletableFuture<List<EdgeRecord>> scanEdges(String label, PropertyFilter filter) {
-        return recordRead(reader -> reader.findEdges(List.of(label), List.of(filter)))
-                .thenCompose(page -> page.collectItems(Integer.MAX_VALUE))
+    /** Searches by index or scan for the edges with {@code label} that pass {@code filters}. If no index gives {@code order}, the result is unordered. */
+    public CompletableFuture<List<EdgeRecord>> findEdges(
+            String label, List<PropertyFilter> filters, @Nullable PropertyOrder order, int limit) {
+        EdgeSearch ordered =
+                order == null ? null : transaction.getReader().planOrderedEdgeSearch(List.of(label), filters, order);
+        Comparator<EdgeRecord> comparator = Results.createOrder(
+                ordered == null ? null : order, (edge, key) -> edge.properties().get(key));
+        return recordRead(reader -> ordered == null
+                        ? reader.findEdges(List.of(label), filters)
+                        : reader.findEdgesWithoutGuard(ordered, Math.min(limit, 1 + attempt.getNumber() % 8)))
+                .thenCompose(page -> page.collectItems(limit))
                 .thenApply(actual -> {
                     Consumer<GraphModel> check = model -> Results.checkSelection(
                             model.getEdges().stream()
-                                    .filter(edge -> edge.key().label().equals(label) && filter.test(edge))
+                                    .filter(edge -> edge.key().label().equals(label)
+                                            && filters.stream().allMatch(filter -> filter.test(edge)))
                                     .toList(),
                             actual,
-                            Integer.MAX_VALUE,
-                            null);
-                    attempt.addStep(new Step(() -> "scanEdges %s %s -> %s".formatted(label, filter, actual), check));
+                            limit,
+                            comparator);
+                    attempt.addStep(new Step(
+                            () -> "findEdges %s %s %s limit=%d -> %s".formatted(label, filters, order, limit, actual),
+                            check));
                     return actual;
                 });
     }

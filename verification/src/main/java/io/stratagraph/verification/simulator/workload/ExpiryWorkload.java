@@ -18,6 +18,7 @@ import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.model.schema.ElementType;
 import io.stratagraph.model.schema.ExpiryRule;
 import io.stratagraph.model.schema.IndexDefinition;
+import io.stratagraph.model.schema.IndexScope;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.admin.AdminProtocol;
@@ -81,6 +82,14 @@ public final class ExpiryWorkload {
                                 random.nextBoolean() ? SESSION : IndexDefinition.ANY_LABEL,
                                 TIME,
                                 IndexType.LONG,
+                                false),
+                        new SchemaSpec.Index(
+                                new IndexScope(ElementType.VERTEX, SESSION, List.of(TIME, SERIAL)),
+                                List.of(IndexType.LONG, IndexType.LONG),
+                                true),
+                        new SchemaSpec.Index(
+                                new IndexScope(ElementType.EDGE, IndexDefinition.ANY_LABEL, List.of(TIME)),
+                                List.of(IndexType.LONG),
                                 false)),
                 random.nextBoolean() ? List.of(new EdgeOrder(Accounts.PAID, TIME)) : List.of(),
                 List.of(

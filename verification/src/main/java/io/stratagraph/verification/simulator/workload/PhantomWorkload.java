@@ -58,7 +58,9 @@ record PhantomWorkload(Accounts accounts) implements Workload {
 
     private Operation scanPayments() {
         PropertyFilter filter = drawFilter(Accounts.CREATED_AT);
-        return Operation.read("scanPayments", transaction -> transaction.scanEdges(Accounts.PAID, filter));
+        return Operation.read(
+                "scanPayments",
+                transaction -> transaction.findEdges(Accounts.PAID, List.of(filter), null, Integer.MAX_VALUE));
     }
 
     private PropertyFilter drawFilter(String key) {

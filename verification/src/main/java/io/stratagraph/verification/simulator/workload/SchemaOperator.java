@@ -2,6 +2,7 @@ package io.stratagraph.verification.simulator.workload;
 
 import io.stratagraph.front.admin.schema.IndexActivator;
 import io.stratagraph.front.admin.schema.SchemaStore;
+import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.schema.FeedConfig;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds and drops indexes and the edge order under load, as {@code schema apply} does. */
@@ -27,10 +29,18 @@ public final class SchemaOperator {
         this.random = cluster.getSimulation().getRandom();
     }
 
-    /** Stores {@link Accounts#SCHEMA} in an empty cluster. */
+    /** Stores {@link Accounts#SCHEMA} in an empty cluster, with most of the composite and edge indexes. */
     public void installSchema() {
-        applySchema(new SchemaSpec(
-                Accounts.SCHEMA.indexes().stream().map(SchemaSpec.Index::of).toList(), Accounts.SCHEMA.edgeOrders()));
+        List<SchemaSpec.Index> indexes = new ArrayList<>();
+        Accounts.SCHEMA.indexes().forEach(index -> indexes.add(SchemaSpec.Index.of(index)));
+        drawCompositeAndEdgeIndexes(indexes);
+        applySchema(new SchemaSpec(indexes, Accounts.SCHEMA.edgeOrders()));
+    }
+
+    private void drawCompositeAndEdgeIndexes(List<SchemaSpec.Index> indexes) {
+        Stream.concat(CompositeWorkload.INDEXES.stream(), EdgeSearchWorkload.INDEXES.stream())
+                .filter(_ -> random.nextInt(3) > 0)
+                .forEach(indexes::add);
     }
 
     /** Starts a random change once the earlier ones are finished. The {@code ip} and {@code text} indexes stay. */
@@ -46,6 +56,7 @@ public final class SchemaOperator {
         if (random.nextBoolean()) {
             indexes.add(new SchemaSpec.Index(Accounts.LABEL, Accounts.BALANCE, IndexType.LONG, false));
         }
+        drawCompositeAndEdgeIndexes(indexes);
         applySchema(new SchemaSpec(indexes, random.nextBoolean() ? Accounts.SCHEMA.edgeOrders() : List.of()));
     }
 
@@ -58,14 +69,28 @@ public final class SchemaOperator {
         return lastChange.isDone();
     }
 
-    /** Applies {@code spec} after the earlier changes, and completes when its indexes are ready. */
+    /** Applies {@code spec} after the earlier changes, and completes when those of its indexes that the feature version allows are ready. */
     public CompletableFuture<?> applySchema(SchemaSpec spec) {
-        SchemaSpec specWithFeed = spec.withFeed(feed);
+        FeedConfig requestedFeed = feed;
         lastChange = lastChange
-                .thenCompose(ignored -> client.callWithRetries(
-                        front -> new SchemaStore(front.view()).apply(specWithFeed, ApplyOptions.ALLOW_DROP)))
+                .thenCompose(ignored -> client.callWithRetries(front -> new SchemaStore(front.view())
+                        .apply(
+                                retainSupportedIndexes(
+                                                spec, front.view().getMap().featureVersion())
+                                        .withFeed(requestedFeed),
+                                ApplyOptions.ALLOW_DROP)))
                 .thenCompose(change -> buildIndexes(new byte[0]));
         return lastChange;
+    }
+
+    private static SchemaSpec retainSupportedIndexes(SchemaSpec spec, FeatureVersion version) {
+        return new SchemaSpec(
+                spec.indexes().stream()
+                        .filter(index -> version.hasCompositeAndEdgeIndexes()
+                                || index.scope().isVertexProperty())
+                        .toList(),
+                spec.edgeOrders(),
+                spec.expiryRules());
     }
 
     private CompletableFuture<Void> buildIndexes(byte[] continuation) {

@@ -23,7 +23,9 @@ public final class WorkloadMix {
                 new UpsertWorkload(accounts),
                 new PhantomWorkload(accounts),
                 new EdgeWorkload(accounts),
-                new ScriptWorkload(accounts));
+                new ScriptWorkload(accounts),
+                new CompositeWorkload(accounts),
+                new EdgeSearchWorkload(accounts));
         while (generators.isEmpty()) {
             for (Workload workload : workloads) {
                 int weight = accounts.drawFrom(List.of(0, 0, 1, 1, 3));
