@@ -33,7 +33,7 @@ final class UniqueEdgeCheck {
         return testForVertices(reader, index).thenCompose(hasVertices -> {
             if (!hasVertices) {
                 throw StratagraphException.invalidRequest(
-                        ("An edge has the label and property of unique index=%s, but no vertex does. It covers"
+                        ("An edge has the label and property of unique index=%s, but no vertex does. Unique indexes cover"
                                         + " only vertices, so it would not make these edges unique: drop it"
                                         + " with `schema apply --allow-drop`, and supply edge ids instead")
                                 .formatted(index.getName()));

@@ -247,7 +247,7 @@ class ProtocolTest {
         String script = "g.addV('bank').addE('transfer').to(addV('bank')).property('reference', 'r1')";
 
         assertRefused(499, () -> submitScript(script))
-                .contains("index=transfer.reference", "Indexes cover only vertices");
+                .contains("index=transfer.reference", "Unique indexes cover only vertices");
         assertThat(submitScript(script.replace("'reference'", "'note'"))).hasSize(1);
 
         g.addV("transfer").iterate();
