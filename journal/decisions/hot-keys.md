@@ -68,3 +68,15 @@ host was busy (load average 40 to 48 on 32 cores). No request failed and no answ
 | Increment | 1,000 | 7.9, 13.2, 11.2 | 16.4, 38.9, 23.0 |
 
 An earlier run, on 3 storage nodes and with less warm-up, gave the counter a p99 of 59 ms.
+
+## One lane per front server
+
+Each lane took its own turn at the lock, of three round trips. With 20 ms per round trip and 1,000 increments a second, the simulated p99 was 3.1 s for 48 lanes.
+
+| Option | Result |
+| --- | --- |
+| **A lane that finds the vertex contended returns the request, which runs again on the lane of the vertex's slot** | Chosen: 0.97 s for 12 front servers of 4 lanes. It costs one more attempt, and a request moves at most once |
+| Skip the timestamp request of a batch, by using the lane's latest one | Not built. The read must still wait for the previous commit's replication, so a turn would take two round trips instead of three |
+| Pass requests between front servers | Rejected: they never talk to each other |
+
+A request that has had an unknown outcome stays on its lane, since the next one would not know of it. 48 front servers still take 3 s.

@@ -18,7 +18,7 @@ See [what remains](online-splits.md#what-remains).
 
 ## Failures
 
-- A counter takes about three round trips per contending lane.
+- A counter takes about three round trips per contending front server.
 - While any call of a lane waits for a leader, every old request leaves the load count, so only the memory limit bounds a second overload.
 - Followers no longer rescan a grown partition into their cache. The p99 after a failover that follows minutes of writes is not measured.
 - With default sizes, `fault-run --upgrade-from` wrote a history of 1.9 GB on a busy host, whose check had not ended after 9 minutes.

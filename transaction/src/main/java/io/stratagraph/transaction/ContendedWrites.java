@@ -38,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A vertex is contended from a conflict until its queue has been idle for a while. The lane takes an advisory lock at
  * the vertex's leader, which lanes get in arrival order, runs the queued requests one after another in one transaction,
  * and commits once. That equals a serial execution. The lock only avoids conflicts: the commit is validated as usual.
+ * Each lane that takes a turn adds three round trips to the latency, so the other lanes of a front server return their requests with a
+ * {@link ForeignVertexException}.
  *
  * <p>A batch aborts as a whole, so it takes only requests of one <b>group</b>. A group's requests read the same ones of the keys
  * on which batches have conflicted, and later readers of those keys join it at once. Each request with a search forms its own. The ungrouped ones get at least every other batch.
@@ -59,12 +61,18 @@ final class ContendedWrites {
 
     private static final long MIN_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** A lane that only returns requests gets a small share of them, and knows no batch time. */
+    private static final long FOREIGN_IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     /** A write request whose attempts so far have applied nothing. */
     interface Request {
         RequestContext getContext();
 
         /** Returns false if the request needs a transaction of its own. */
         boolean isCombinable();
+
+        /** Returns whether an earlier attempt of the idempotent request had an unknown outcome, which only this lane remembers. */
+        boolean mayHaveCommitted();
 
         @Nullable
         ClaimKey findIdempotencyClaim();
@@ -198,6 +206,7 @@ final class ContendedWrites {
         private boolean isBusy;
 
         private long batchCount;
+        private @Nullable Cancellable removalTimer;
         private boolean wasLastBatchGrouped;
 
         /** The moving average of the time from requesting the lock to releasing it. */
@@ -211,6 +220,11 @@ final class ContendedWrites {
         }
 
         void addRequest(Request request, GraphTransaction attempt) {
+            if (!request.getContext().ownsSlot(vertex.getSlot()) && !request.mayHaveCommitted()) {
+                scheduleRemoval(FOREIGN_IDLE_NANOS);
+                request.handleFailure(new ForeignVertexException(vertex.getSlot()));
+                return;
+            }
             List<ReadCondition> reads = attempt.getWriteState().reads().collectConditions();
             Entry entry = new Entry(
                     request,
@@ -357,16 +371,19 @@ final class ContendedWrites {
             meanBatchNanos += (durationNanos - meanBatchNanos) / Math.min(batchCount, BATCH_SMOOTHING_COUNT);
             isBusy = false;
             startNextBatch();
-            if (!isBusy) {
-                long lastBatch = batchCount;
-                // A lane that forgot the vertex while the others use it would commit without the lock, and abort a
-                // batch.
-                loop.schedule(Math.max(MIN_IDLE_NANOS, 2 * meanBatchNanos), () -> {
-                    if (batchCount == lastBatch) {
-                        queues.remove(vertex, this);
-                    }
-                });
+            scheduleRemoval(Math.max(MIN_IDLE_NANOS, 2 * meanBatchNanos));
+        }
+
+        /** A lane that forgot the vertex while the others use it would commit without the lock, and abort a batch. */
+        private void scheduleRemoval(long idleNanos) {
+            if (removalTimer != null) {
+                removalTimer.cancel();
             }
+            removalTimer = loop.schedule(idleNanos, () -> {
+                if (!isBusy) {
+                    queues.remove(vertex, this);
+                }
+            });
         }
     }
 

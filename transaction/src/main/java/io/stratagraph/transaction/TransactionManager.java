@@ -568,6 +568,11 @@ public final class TransactionManager {
         }
 
         @Override
+        public boolean mayHaveCommitted() {
+            return hadUnknownOutcome;
+        }
+
+        @Override
         public @Nullable ClaimKey findIdempotencyClaim() {
             return body instanceof IdempotentWrite<T> write ? write.getKey() : null;
         }

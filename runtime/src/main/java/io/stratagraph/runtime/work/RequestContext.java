@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,7 @@ public final class RequestContext implements AutoCloseable {
     private long workUnits;
     private boolean isSheddable = true;
     private boolean isPaced;
+    private @Nullable IntPredicate slotOwnership;
     private @Nullable Executor backgroundExecutor;
     private @Nullable StratagraphException cancellation;
 
@@ -78,6 +80,15 @@ public final class RequestContext implements AutoCloseable {
 
     public void setPaced(boolean isPaced) {
         this.isPaced = isPaced;
+    }
+
+    /** Returns false if the request's owner would run it on another loop for a contended vertex in {@code slot}. */
+    public boolean ownsSlot(int slot) {
+        return slotOwnership == null || slotOwnership.test(slot);
+    }
+
+    public void setSlotOwnership(IntPredicate slotOwnership) {
+        this.slotOwnership = slotOwnership;
     }
 
     /** Passes {@code task} to the executor that paces the request, or without one to the {@code queue} of its loop. */

@@ -37,6 +37,7 @@ import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.RpcMethod;
+import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.simulation.Simulation;
 import io.stratagraph.transaction.AbortedException;
@@ -58,6 +59,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
@@ -247,6 +249,16 @@ public final class Front {
             WriteOptions options, Function<GraphTransaction, CompletableFuture<T>> body) {
         return startOperation(
                 () -> transactions.runWrite(transactions.createContext(getDeadlineNanos()), options, body));
+    }
+
+    /** Starts a write on a lane that queues contended vertices only in the slots that {@code slotOwnership} accepts. */
+    public <T> CompletableFuture<T> startTransaction(
+            IntPredicate slotOwnership, Function<GraphTransaction, CompletableFuture<T>> body) {
+        return startOperation(() -> {
+            RequestContext context = transactions.createContext(getDeadlineNanos());
+            context.setSlotOwnership(slotOwnership);
+            return transactions.runWrite(context, body);
+        });
     }
 
     public CompletableFuture<Long> startTransactionOnce(

@@ -8,6 +8,7 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.simulation.NetworkConditions;
 import io.stratagraph.simulation.Simulation;
+import io.stratagraph.transaction.ForeignVertexException;
 import io.stratagraph.transaction.GraphTransaction;
 import io.stratagraph.transaction.WriteOptions;
 import io.stratagraph.verification.index.Front;
@@ -85,10 +86,35 @@ class SlowNetworkCounterTest {
     }
 
     @Test
+    void takesOneTurnForAllLanesOfAFrontServer() {
+        int lanesPerServer = 4;
+        List<Front> lanes = startLanes(48, 20);
+        for (int millis = 0; millis < REQUEST_COUNT; millis++) {
+            int laneIndex = simulation.getRandom().nextInt(lanes.size());
+            Front lane = lanes.get(laneIndex);
+            Front owner = lanes.get(laneIndex - laneIndex % lanesPerServer);
+            simulation.schedule(
+                    Duration.ofMillis(millis).toNanos(),
+                    () -> recordOutcome(lane.startTransaction(
+                                    _ -> lane.equals(owner), SlowNetworkCounterTest::incrementCounter)
+                            .exceptionallyCompose(error -> Futures.unwrap(error) instanceof ForeignVertexException
+                                    ? owner.startTransaction(SlowNetworkCounterTest::incrementCounter)
+                                    : CompletableFuture.failedFuture(error))));
+        }
+
+        waitForOutcomes(REQUEST_COUNT);
+
+        assertThat(results)
+                .isEqualTo(LongStream.rangeClosed(1, REQUEST_COUNT).boxed().toList());
+        assertThat(successLatencies.get(REQUEST_COUNT * 99 / 100))
+                .isLessThan(computeMaxLatency(lanes.size() / lanesPerServer, 20));
+    }
+
+    @Test
     @ExpectedToFail(
-            value = "Each lane takes the lock in turn; see docs/known-issues.md",
+            value = "Each front server takes the lock in turn; see docs/known-issues.md",
             withExceptions = AssertionError.class)
-    void commitsWithinASecondThroughManyLanes() {
+    void commitsWithinASecondThroughManyFrontServers() {
         runIncrements(startLanes(48, 20), WriteOptions.DEFAULT);
 
         assertThat(successLatencies.get(results.size() * 99 / 100)).isLessThan(Duration.ofSeconds(1));

@@ -42,12 +42,14 @@ import io.stratagraph.runtime.work.MemoryAccount;
 import io.stratagraph.runtime.work.MemoryPool;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.runtime.work.WorkClass;
+import io.stratagraph.transaction.ForeignVertexException;
 import io.stratagraph.transaction.TransactionManager;
 import io.stratagraph.transaction.read.ReadLoad;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.tinkerpop.gremlin.util.Tokens;
@@ -227,63 +229,21 @@ public final class RequestDispatcher {
     }
 
     private void runAlone(ClientConnection connection, Login login, RequestCompiler compiler, Responder responder) {
-        if (isRefusing(connection, responder) || !connection.isOpen()) {
+        if (isRefusing(connection, responder)) {
             sendError(responder, STOPPING);
             return;
         }
-        RequestDispatcher runner = selectRunner(connection);
-        RequestSource source = connection.getSource(runner);
-        connection.changeRequestCount(1);
-        Consumer<@Nullable ClientError> listener = error -> {
-            connection.changeRequestCount(-1);
-            sendError(responder, error);
-        };
-        if (equals(runner)) {
-            startAlone(source, login, compiler, responder, listener);
-        } else {
-            metrics.recordForwarding();
-            Responder forwarder = new ForwardingResponder(responder, loop);
-            runner.loop.execute(() -> runner.startAlone(
-                    source, login, compiler, forwarder, error -> loop.execute(() -> listener.accept(error))));
-        }
-    }
-
-    private RequestDispatcher selectRunner(ClientConnection connection) {
-        List<ServerLane> lanes = connection.getAllLanes();
         if (laneSelector == null) {
+            List<ServerLane> lanes = connection.getAllLanes();
             laneSelector = new LaneSelector(
                     lanes.indexOf(connection.getLane()),
                     lanes.size(),
                     index -> lanes.get(index).loop().getIterationNanos(),
                     loop.getNanos());
         }
-        return lanes.get(laneSelector.selectLane(loop.getNanos(), loop.getRandom()))
-                .dispatcher();
-    }
-
-    /** Calls {@code listener} as {@link #startRequest} does. */
-    private void startAlone(
-            RequestSource source,
-            Login login,
-            RequestCompiler compiler,
-            Responder responder,
-            Consumer<@Nullable ClientError> listener) {
-        QueryRequest request = tryAdmitRequest(countCompetingRequests(source), login, compiler, responder, listener);
-        if (request == null) {
-            return;
-        }
-        request.state().setChannel(source.channel);
-        source.requestCount++;
-        startRequest(
-                request,
-                () -> {
-                    reserveMessageMemory(request, compiler.getMessage());
-                    return executor.runAlone(request);
-                },
-                error -> {
-                    source.requestCount--;
-                    listener.accept(error);
-                });
+        long nowNanos = loop.getNanos();
+        new SessionlessRequest(connection, login, compiler, responder, nowNanos)
+                .startOnLane(laneSelector.selectLane(nowNanos, loop.getRandom()));
     }
 
     /** Cancels this lane's queries from {@code channel}, including those that the calling thread has passed to it. Thread-safe. */
@@ -317,11 +277,13 @@ public final class RequestDispatcher {
             long endNanos = loop.getNanos();
             rpc.recordClientRequest(endNanos - state.getStartNanos());
             heavyQueries.recordRequest(request.context(), endNanos);
-            metrics.recordCompletion(
-                    request,
-                    state.getStartNanos(),
-                    endNanos,
-                    error == null ? "OK" : error.code().name());
+            if (failure == null || !(Futures.unwrap(failure) instanceof ForeignVertexException)) {
+                metrics.recordCompletion(
+                        request,
+                        state.getStartNanos(),
+                        endNanos,
+                        error == null ? "OK" : error.code().name());
+            }
         });
         Futures.callSafely(work).whenComplete((_, failure) -> state.finish(failure, loop.getNanos()));
     }
@@ -338,6 +300,7 @@ public final class RequestDispatcher {
     /** Returns null after it has passed an error to {@code listener}. */
     @Nullable
     QueryRequest tryAdmitRequest(
+            long arrivalNanos,
             int requestCount,
             Login login,
             RequestCompiler compiler,
@@ -372,7 +335,7 @@ public final class RequestDispatcher {
                     && !tryAdmit(startNanos, requestCount, Priority.HEAVY, listener)) {
                 return null;
             }
-            ActiveRequest request = new ActiveRequest(memory, startNanos, options.timeoutMillis());
+            ActiveRequest request = new ActiveRequest(memory, arrivalNanos, options.timeoutMillis());
             request.getContext().recordWork(compiler.getMessage().byteCount() / MESSAGE_BYTES_PER_WORK_UNIT);
             request.getContext().setUserName(login.userName());
             request.setRunningQuery(new RunningQuery(compiler.getMessage().id(), login.userName(), query));
@@ -391,5 +354,93 @@ public final class RequestDispatcher {
         metrics.recordOverload();
         listener.accept(OVERLOADED);
         return false;
+    }
+
+    /** A request of a connection of this lane. It runs on any lane, and once more on another if that queues its contended vertex. */
+    private final class SessionlessRequest {
+        private final ClientConnection connection;
+        private final Login login;
+        private final RequestCompiler compiler;
+        private final Responder responder;
+        private final long arrivalNanos;
+        private int laneIndex;
+        private boolean hasMoved;
+
+        SessionlessRequest(
+                ClientConnection connection,
+                Login login,
+                RequestCompiler compiler,
+                Responder responder,
+                long arrivalNanos) {
+            this.connection = connection;
+            this.login = login;
+            this.compiler = compiler;
+            this.responder = responder;
+            this.arrivalNanos = arrivalNanos;
+        }
+
+        void startOnLane(int newLaneIndex) {
+            if (!connection.isOpen()) {
+                sendError(responder, STOPPING);
+                return;
+            }
+            laneIndex = newLaneIndex;
+            RequestDispatcher runner = connection.getAllLanes().get(laneIndex).dispatcher();
+            RequestSource source = connection.getSource(runner);
+            connection.changeRequestCount(1);
+            if (runner.equals(RequestDispatcher.this)) {
+                runQuery(runner, source, responder, Runnable::run);
+            } else {
+                metrics.recordForwarding();
+                Responder forwarder = new ForwardingResponder(responder, loop);
+                runner.loop.execute(() -> runQuery(runner, source, forwarder, loop));
+            }
+        }
+
+        /** Runs on the loop of {@code runner}. {@code ownLoop} leads back to that of the connection. */
+        private void runQuery(RequestDispatcher runner, RequestSource source, Responder target, Executor ownLoop) {
+            QueryRequest request = runner.tryAdmitRequest(
+                    arrivalNanos,
+                    runner.countCompetingRequests(source),
+                    login,
+                    compiler,
+                    target,
+                    error -> ownLoop.execute(() -> finishRun(error, null)));
+            if (request == null) {
+                return;
+            }
+            request.state().setChannel(source.channel);
+            if (!hasMoved && request.query().isMutating()) {
+                request.context().setSlotOwnership(slot -> getOwnerIndex(slot) == laneIndex);
+            }
+            source.requestCount++;
+            runner.startRequest(
+                    request,
+                    () -> {
+                        runner.reserveMessageMemory(request, compiler.getMessage());
+                        return runner.executor.runAlone(request);
+                    },
+                    error -> {
+                        source.requestCount--;
+                        Throwable failure = error == null
+                                ? null
+                                : request.state().getOutcome().exceptionNow();
+                        ownLoop.execute(() -> finishRun(error, failure));
+                    });
+        }
+
+        private void finishRun(@Nullable ClientError error, @Nullable Throwable failure) {
+            if (failure instanceof ForeignVertexException foreign) {
+                hasMoved = true;
+                startOnLane(getOwnerIndex(foreign.getSlot()));
+            } else {
+                sendError(responder, error);
+            }
+            connection.changeRequestCount(-1);
+        }
+
+        private int getOwnerIndex(int slot) {
+            return slot % connection.getAllLanes().size();
+        }
     }
 }

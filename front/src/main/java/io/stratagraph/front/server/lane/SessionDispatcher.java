@@ -91,6 +91,7 @@ public final class SessionDispatcher {
             Responder responder,
             Consumer<@Nullable ClientError> listener) {
         QueryRequest request = requests.tryAdmitRequest(
+                loop.getNanos(),
                 requests.getForegroundCount(),
                 login,
                 compiler,
