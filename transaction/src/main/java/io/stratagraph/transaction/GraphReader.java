@@ -302,6 +302,11 @@ public final class GraphReader {
         return finder.prefetchOwners(labels, key, values);
     }
 
+    /** Makes the same searches of a write need no read of their own, if they have few results. None of them may be a scan. */
+    public CompletableFuture<?> prefetchResults(List<VertexSearch> searches, List<EdgeSearch> edgeSearches) {
+        return finder.prefetchResults(searches, edgeSearches);
+    }
+
     /** Returns whether there are {@code labels}, and storage keeps the edges of each sorted by {@code key}. */
     public boolean hasEdgeOrder(List<String> labels, String key) {
         return !labels.isEmpty()

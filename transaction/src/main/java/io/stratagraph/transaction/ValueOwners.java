@@ -13,10 +13,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stored vertices that have given values of an indexed key, read in one search before a series of upserts asks for them one by one.
+ * The stored vertices that have given values of an indexed key, and the results of whole searches, read together before a series of upserts asks for them one by one.
  * A snapshot never changes, so no write invalidates them. Performs no I/O.
  */
 final class ValueOwners {
@@ -28,7 +29,10 @@ final class ValueOwners {
 
     private record Key(List<String> labels, String property, Object equalityKey) {}
 
+    private record SearchKey(boolean findsEdges, List<String> labels, Set<PropertyFilter> filters) {}
+
     private final Map<Key, List<VertexRecord>> owners = new HashMap<>();
+    private final Map<SearchKey, List<VertexRecord>> results = new HashMap<>();
     private long byteCount;
 
     /** Records that {@code hits} are all vertices with {@code labels} whose {@code property} has one of {@code values}. */
@@ -58,6 +62,23 @@ final class ValueOwners {
         byteCount += addedBytes;
     }
 
+    /** Records that {@code hits} are all results of a search. Edges have the form that {@link IndexedEdges} gives them. */
+    void addResults(boolean findsEdges, List<String> labels, List<PropertyFilter> filters, List<VertexRecord> hits) {
+        long addedBytes = RecordSizes.estimateRecordBytes(hits) + (long) ENTRY_BYTES * (1 + filters.size());
+        if (byteCount + addedBytes > MAX_BYTES) {
+            clear();
+        } else {
+            results.put(new SearchKey(findsEdges, labels, Set.copyOf(filters)), hits);
+            byteCount += addedBytes;
+        }
+    }
+
+    /** Returns what {@link #addResults} has recorded, or null. */
+    @Nullable
+    List<VertexRecord> findResults(boolean findsEdges, List<String> labels, List<PropertyFilter> filters) {
+        return results.isEmpty() ? null : results.get(new SearchKey(findsEdges, labels, Set.copyOf(filters)));
+    }
+
     /** Returns the stored matches of {@code query}, or null if they are not known. */
     @Nullable
     List<VertexRecord> findMatches(VertexQuery query) {
@@ -71,7 +92,7 @@ final class ValueOwners {
                 return candidates.stream().filter(query::matches).toList();
             }
         }
-        return null;
+        return findResults(false, query.labels(), query.filters());
     }
 
     long getByteCount() {
@@ -80,6 +101,7 @@ final class ValueOwners {
 
     void clear() {
         owners.clear();
+        results.clear();
         byteCount = 0;
     }
 }

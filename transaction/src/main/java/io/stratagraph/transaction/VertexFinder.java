@@ -4,6 +4,7 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.ClaimOwners;
 import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.IndexedEdges;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.Disjunction;
 import io.stratagraph.model.query.Operator;
@@ -49,6 +50,8 @@ import org.jspecify.annotations.Nullable;
  * the vertices that it evaluates one by one. The caller registers the hits that it uses.
  */
 final class VertexFinder {
+
+    private static final int PREFETCHED_PAGE_SIZE = 8;
 
     private final IndexClient indexClient;
     private final Snapshot snapshot;
@@ -114,7 +117,7 @@ final class VertexFinder {
                             : null;
             if (claims != null) {
                 VertexSearch search = new VertexSearch(query, null, claims, null);
-                search.hasCompositeClaims = index.isComposite();
+                search.claimIndex = index;
                 return order == null ? search : null;
             }
         }
@@ -244,21 +247,68 @@ final class VertexFinder {
         if (state == null) {
             return search.findStored(indexClient, snapshot, expectedCount);
         }
-        List<String> labels = search.labels;
-        List<PropertyFilter> filters = search.filters;
         ReadSet reads = state.reads();
         Isolation isolation = reads.getIsolation();
-        CompletableFuture<Page<EdgeRecord>> firstPage = isInteractive
+        CompletableFuture<Page<EdgeRecord>> firstPage = findCurrentEdges(search, expectedCount);
+        if (isInteractive) {
+            firstPage = firstPage.thenCombine(
+                    new WrittenElementComparison(snapshot, state).compareEdges(search.labels, search.filters),
+                    (page, _) -> page);
+        }
+        return firstPage.thenApply(page -> reads.getSearches()
+                .trackPages(page, new SearchCondition(true, search.labels, search.filters, null), isolation));
+    }
+
+    /** In an interactive transaction, fails unless the latest snapshot has the same results. */
+    private CompletableFuture<Page<EdgeRecord>> findCurrentEdges(EdgeSearch search, int expectedCount) {
+        List<VertexRecord> known = valueOwners.findResults(true, search.labels, search.filters);
+        if (known != null) {
+            return CompletableFuture.completedFuture(
+                    Page.ofLast(known.stream().map(IndexedEdges::convertToEdge).toList()));
+        }
+        return isInteractive
                 ? SearchComparison.searchAndCompare(
-                                snapshot,
-                                source -> search.findStored(indexClient, source, expectedCount),
-                                EdgeRecord::equals)
-                        .thenCombine(
-                                new WrittenElementComparison(snapshot, state).compareEdges(labels, filters),
-                                (page, _) -> page)
+                        snapshot, source -> search.findStored(indexClient, source, expectedCount), EdgeRecord::equals)
                 : search.findStored(indexClient, snapshot, expectedCount);
-        return firstPage.thenApply(page ->
-                reads.getSearches().trackPages(page, new SearchCondition(true, labels, filters, null), isolation));
+    }
+
+    /** Reads at once what {@code searches}, which use claims or indexes, will find in a write. It keeps the results that end within a small page. */
+    CompletableFuture<?> prefetchResults(List<VertexSearch> searches, List<EdgeSearch> edgeSearches) {
+        if (state == null || searches.size() + edgeSearches.size() < 2) {
+            return CompletableFuture.completedFuture(null);
+        }
+        List<CompletableFuture<?>> reads = new ArrayList<>();
+        List<ClaimKey> claims = new ArrayList<>();
+        for (VertexSearch search : searches) {
+            claims.addAll(Objects.requireNonNullElse(search.claims, List.of()));
+            if (search.parts.isEmpty() && (search.claims == null || isInteractive)) {
+                reads.add(findStoredWhole(state, search, PREFETCHED_PAGE_SIZE).thenAccept(page -> {
+                    if (!page.hasNext()) {
+                        valueOwners.addResults(false, search.query.labels(), search.query.filters(), page.items());
+                    }
+                }));
+            }
+        }
+        for (EdgeSearch search : edgeSearches) {
+            reads.add(findCurrentEdges(search, PREFETCHED_PAGE_SIZE).thenAccept(page -> {
+                if (!page.hasNext()) {
+                    valueOwners.addResults(
+                            true,
+                            search.labels,
+                            search.filters,
+                            page.items().stream()
+                                    .map(IndexedEdges::convertToRecord)
+                                    .toList());
+                }
+            }));
+        }
+        reads.add(prefetchClaimOwners(state.cache(), claims));
+        return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new));
+    }
+
+    private static CompletableFuture<?> prefetchClaimOwners(SnapshotCache cache, List<ClaimKey> claims) {
+        return cache.readClaims(claims)
+                .thenCompose(owners -> cache.readVertices(List.copyOf(decodeOwners(owners)), true));
     }
 
     /** Reads at once what the searches of a write for each of {@code values} of {@code key} will find, if a claim or an index serves them. Each value must have an equality key. */
@@ -276,11 +326,8 @@ final class VertexFinder {
                         && index.types().get(index.properties().indexOf(key)) == IndexType.DOUBLE)) {
             return CompletableFuture.completedFuture(null);
         }
-        SnapshotCache cache = state.cache();
-        CompletableFuture<?> claimOwners = search.claims == null
-                ? CompletableFuture.completedFuture(null)
-                : cache.readClaims(search.claims)
-                        .thenCompose(owners -> cache.readVertices(List.copyOf(decodeOwners(owners)), true));
+        CompletableFuture<?> claimOwners =
+                prefetchClaimOwners(state.cache(), Objects.requireNonNullElse(search.claims, List.of()));
         return search.claims != null && !isInteractive
                 ? claimOwners
                 : findStoredWhole(state, search, 2 * members.size())
@@ -319,7 +366,7 @@ final class VertexFinder {
                     Set<ElementId> candidates = decodeOwners(owners);
                     claims.forEach(
                             claim -> candidates.addAll(writeState.writes().getClaimCandidates(claim)));
-                    if (search.hasCompositeClaims) {
+                    if (!search.listCompositeKeys().isEmpty()) {
                         // The transaction may have given a vertex only some components of a composite value.
                         candidates.addAll(
                                 writeState.writes().getWrittenValues().findCandidates(search.query.filters(), null));

@@ -5,6 +5,7 @@ import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.transaction.search.SearchOrder;
 import io.stratagraph.transaction.search.SearchPlan;
 import java.util.Comparator;
@@ -23,8 +24,9 @@ public final class VertexSearch {
     /** The claims whose owners are all possible matches, or null if claims do not serve the search. */
     final @Nullable List<ClaimKey> claims;
 
-    /** Whether {@code claims} are of a composite index. */
-    boolean hasCompositeClaims;
+    /** The index of {@code claims}. */
+    @Nullable
+    IndexDefinition claimIndex;
 
     /** Null for a search by claims and for a scan. */
     final @Nullable SearchPlan indexPlan;
@@ -89,6 +91,19 @@ public final class VertexSearch {
 
     public boolean usesClaims() {
         return claims != null;
+    }
+
+    /** Returns the properties of the composite indexes that it uses. */
+    public List<String> listCompositeKeys() {
+        if (indexPlan != null) {
+            return indexPlan.listCompositeKeys();
+        }
+        return claimIndex != null && claimIndex.isComposite()
+                ? claimIndex.properties()
+                : parts.stream()
+                        .flatMap(part -> part.listCompositeKeys().stream())
+                        .distinct()
+                        .toList();
     }
 
     public boolean isScan() {

@@ -17,6 +17,7 @@ import io.stratagraph.query.plan.KeyDemand;
 import io.stratagraph.query.plan.PlanNode.Correlation;
 import io.stratagraph.query.plan.PlanNode.Search;
 import io.stratagraph.query.plan.Plans;
+import io.stratagraph.runtime.Futures;
 import io.stratagraph.transaction.GraphReader;
 import io.stratagraph.transaction.VertexSearch;
 import io.stratagraph.transaction.read.Page;
@@ -50,6 +51,9 @@ final class CorrelatedSearchStep implements WindowOperator.Step {
 
     private static final long MAX_BATCH_BYTES = 4 << 20;
 
+    /** The first page of each is held at once. */
+    private static final int MAX_CONCURRENT_SEARCH_COUNT = 128;
+
     private final Scope scope;
     private final Search node;
     private final GraphReader reader;
@@ -58,13 +62,19 @@ final class CorrelatedSearchStep implements WindowOperator.Step {
     /** Those that an id, a claim or an index serves. */
     private final List<Correlation> correlations;
 
+    /** Whether one composite index serves several of them. The rows of a window are then searched for concurrently. */
+    private final boolean hasCompositeLookup;
+
     private boolean isSelective = true;
 
     CorrelatedSearchStep(Scope scope, Search node) {
         this.scope = scope;
         this.node = node;
         this.reader = scope.context.transaction.getReader();
-        Predicate<Correlation> isServed = correlation -> correlation.key() == null || hasIndex(correlation.key());
+        List<String> compositeKeys = findCompositeKeys();
+        Predicate<Correlation> isServed = correlation -> correlation.key() == null
+                || (!correlation.isAlternative() && compositeKeys.contains(correlation.key()))
+                || hasIndex(correlation.key());
         boolean servesAlternatives =
                 node.correlations().stream().filter(Correlation::isAlternative).allMatch(isServed);
         this.correlations = node.correlations().stream()
@@ -75,7 +85,21 @@ final class CorrelatedSearchStep implements WindowOperator.Step {
                 .filter(Objects::nonNull)
                 .distinct()
                 .toList();
+        this.hasCompositeLookup = keys.stream().filter(compositeKeys::contains).count() > 1
+                && correlations.stream().allMatch(correlation -> correlation.key() != null);
         this.search = new SearchStep(scope, node, keys.isEmpty() ? KeyDemand.NONE : new KeyDemand(true, keys));
+    }
+
+    /** Returns the properties of the composite indexes that the conditions of a row can use. */
+    private List<String> findCompositeKeys() {
+        List<PropertyFilter> filters = new ArrayList<>(node.filter().filters());
+        node.correlations().stream()
+                .filter(correlation -> !correlation.isAlternative())
+                .forEach(correlation -> filters.addAll(createFilters(correlation, List.of(""))));
+        return filters.size() < 2
+                ? List.of()
+                : reader.planSearch(new VertexQuery(node.filter().labels(), filters, true, List.of()))
+                        .listCompositeKeys();
     }
 
     private boolean hasIndex(String key) {
@@ -91,7 +115,7 @@ final class CorrelatedSearchStep implements WindowOperator.Step {
 
     @Override
     public int getMaxWindowSize(boolean isDemandBounded) {
-        return correlations.isEmpty() ? 1 : MAX_WINDOW_SIZE;
+        return correlations.isEmpty() ? 1 : hasCompositeLookup ? MAX_CONCURRENT_SEARCH_COUNT : MAX_WINDOW_SIZE;
     }
 
     @Override
@@ -108,6 +132,14 @@ final class CorrelatedSearchStep implements WindowOperator.Step {
                 .mapToObj(row -> new Page<>(
                         List.of(), () -> searchRow(operands, row, demand.getRowCount(window.getInvocation(row)))))
                 .toList();
+        if (hasCompositeLookup && window.size() > 1) {
+            return scope.context
+                    .transaction
+                    .getCounters()
+                    .countAsOneRoundTrip(() -> Futures.collectAll(IntStream.range(0, window.size())
+                            .mapToObj(row -> searchRow(operands, row, 1))
+                            .toList()));
+        }
         for (int index = 0; index < correlations.size(); index++) {
             CompletableFuture<@Nullable List<Page<Object>>> batch = trySearchBatch(operands, index, window.size());
             if (batch != null) {
@@ -215,10 +247,13 @@ final class CorrelatedSearchStep implements WindowOperator.Step {
                 .<Object>flatMap(row -> Objects.requireNonNull(operands.findValues(index, row)).stream())
                 .distinct()
                 .toList();
+        VertexSearch batchSearch = planSearch(List.of(PropertyFilter.of(key, WITHIN, members)), List.of());
+        if (batchSearch.isScan()) {
+            return null;
+        }
         List<VertexRecord> hits = new ArrayList<>();
         long[] byteCount = {0};
-        return search.findRecords(
-                        planSearch(List.of(PropertyFilter.of(key, WITHIN, members)), List.of()), 2L * members.size())
+        return search.findRecords(batchSearch, 2L * members.size())
                 .thenCompose(page -> page.visitPages(records -> {
                     hits.addAll(records);
                     byteCount[0] += RecordSizes.estimateRecordBytes(records);

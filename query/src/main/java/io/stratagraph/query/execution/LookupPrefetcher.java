@@ -5,6 +5,7 @@ import static io.stratagraph.model.query.Operator.EQ;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.value.GremlinValues;
 import io.stratagraph.query.execution.batch.TraverserBatch;
 import io.stratagraph.query.plan.ElementFilter;
@@ -15,7 +16,9 @@ import io.stratagraph.query.plan.PlanNode.Prefetch;
 import io.stratagraph.query.plan.PlanNode.Search;
 import io.stratagraph.query.plan.value.MergeEndpoints;
 import io.stratagraph.query.plan.value.Values;
+import io.stratagraph.transaction.EdgeSearch;
 import io.stratagraph.transaction.GraphReader;
+import io.stratagraph.transaction.GraphTransaction;
 import io.stratagraph.transaction.VertexSearch;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -47,8 +50,15 @@ final class LookupPrefetcher {
     private final Map<Column, Set<Object>> valuesByColumn = new LinkedHashMap<>();
     private final List<Map<?, ?>> pairSearches = new ArrayList<>();
 
-    private LookupPrefetcher(GraphReader reader) {
-        this.reader = reader;
+    /** The searches that several values of a row narrow together, and those for edges. No search for the values of one column replaces them. */
+    private final List<VertexSearch> rowSearches = new ArrayList<>();
+
+    private final List<EdgeSearch> edgeSearches = new ArrayList<>();
+    private final boolean hasCompositeIndex;
+
+    private LookupPrefetcher(GraphTransaction transaction) {
+        this.reader = transaction.getPrefetchReader();
+        this.hasCompositeIndex = transaction.getSchema().indexes().stream().anyMatch(IndexDefinition::isComposite);
     }
 
     static WindowOperator.Step createStep(Scope scope, Prefetch node) {
@@ -79,7 +89,7 @@ final class LookupPrefetcher {
             if (!operands.poll()) {
                 return null;
             }
-            LookupPrefetcher prefetcher = new LookupPrefetcher(scope.context.transaction.getPrefetchReader());
+            LookupPrefetcher prefetcher = new LookupPrefetcher(scope.context.transaction);
             for (int row = 0; row < window.size(); row++) {
                 if (node.lookup() instanceof Search search) {
                     prefetcher.addSearch(search, operands.getRow(row));
@@ -93,6 +103,9 @@ final class LookupPrefetcher {
     }
 
     private void addSearch(Search search, @Nullable Object[] operands) {
+        if (hasCompositeIndex && tryAddRowSearch(search.filter().labels(), listRowFilters(search, operands))) {
+            return;
+        }
         for (int index = 0; index < operands.length; index++) {
             Correlation correlation = search.correlations().get(index);
             Collection<?> values = Values.isAbsent(operands[index]) ? List.of() : Values.getItems(operands[index]);
@@ -102,6 +115,28 @@ final class LookupPrefetcher {
                 addValues(search.filter().labels(), correlation.key(), values);
             }
         }
+    }
+
+    private static List<PropertyFilter> listRowFilters(Search search, @Nullable Object[] operands) {
+        List<PropertyFilter> filters = new ArrayList<>(search.filter().filters());
+        for (int index = 0; index < operands.length; index++) {
+            Correlation correlation = search.correlations().get(index);
+            if (!correlation.isAlternative() && !Values.isAbsent(operands[index])) {
+                filters.addAll(CorrelatedSearchStep.createFilters(correlation, Values.getItems(operands[index])));
+            }
+        }
+        return filters;
+    }
+
+    /** Returns false unless a composite index serves several of {@code filters}. */
+    private boolean tryAddRowSearch(List<String> labels, List<PropertyFilter> filters) {
+        VertexSearch search = reader.planSearch(new VertexQuery(labels, filters, true, null));
+        long servedKeyCount = filters.stream()
+                .map(PropertyFilter::key)
+                .distinct()
+                .filter(search.listCompositeKeys()::contains)
+                .count();
+        return servedKeyCount > 1 && rowSearches.add(search);
     }
 
     private void addMerge(Map<?, ?> search, boolean isEdge) {
@@ -115,11 +150,19 @@ final class LookupPrefetcher {
                 edgeIds.add(MergeSearch.getEdgeId(search));
             } else if (ends.size() == 2 && !search.containsKey(T.id)) {
                 pairSearches.add(search);
+            } else if (!search.containsKey(T.id)
+                    && !search.containsKey(Direction.OUT)
+                    && !search.containsKey(Direction.IN)) {
+                ElementFilter filter = MergeSearch.createFilter(search);
+                edgeSearches.add(reader.planEdgeSearch(filter.labels(), filter.filters()));
             }
         } else if (MergeEndpoints.findId(search) != null) {
             wholeVertexIds.add(Objects.requireNonNull(MergeEndpoints.findId(search)));
         } else {
             ElementFilter filter = MergeSearch.createFilter(search);
+            if (hasCompositeIndex && tryAddRowSearch(filter.labels(), filter.filters())) {
+                return;
+            }
             for (PropertyFilter property : filter.filters()) {
                 addValues(filter.labels(), property.key(), Collections.singleton(search.get(property.key())));
             }
@@ -151,6 +194,8 @@ final class LookupPrefetcher {
         reads.add(reader.readVertices(List.copyOf(wholeVertexIds), VertexQuery.WHOLE));
         reads.add(reader.readVertices(List.copyOf(endpointIds), VertexQuery.LABEL));
         reads.add(reader.readEdgesById(List.copyOf(edgeIds)));
+        edgeSearches.removeIf(EdgeSearch::isScan);
+        reads.add(reader.prefetchResults(rowSearches, edgeSearches));
         // Of the keys of one label, the one with the most distinct values probably has the fewest hits.
         Map<List<String>, Column> bestColumns = new LinkedHashMap<>();
         Comparator<Column> bySelectivity = Comparator.<Column, Boolean>comparing(

@@ -59,6 +59,14 @@ public final class SearchPlan {
                 .collect(Collectors.joining(" or ", "index ", ""));
     }
 
+    /** Returns the properties of the composite indexes that the search may read. */
+    public List<String> listCompositeKeys() {
+        return IndexDefinition.listProperties(scans.stream()
+                .map(IndexScan::index)
+                .filter(IndexDefinition::isComposite)
+                .toList());
+    }
+
     /** Returns whether the results are edges, in the form that {@link io.stratagraph.model.graph.IndexedEdges} gives them. */
     public boolean findsEdges() {
         return scans.getFirst().index().coversEdges();
