@@ -8,6 +8,7 @@ import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.model.schema.ElementType;
 import io.stratagraph.model.schema.ExpiryRule;
 import io.stratagraph.model.schema.FeedConfig;
+import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.model.schema.SchemaSpec;
@@ -53,6 +54,34 @@ class SchemaFileTest {
         assertThat(text).contains("# building", "# dropping");
         assertThat(SchemaFile.parse(text, "schema.yaml").indexes())
                 .containsExactly(new SchemaSpec.Index("account", "email", IndexType.STRING, true));
+    }
+
+    @Test
+    void keepsCompositeAndEdgeIndexesInEveryFormat() throws IOException {
+        SchemaSpec spec = SchemaFile.parse("""
+                indexes:
+                  - {label: paid, property: a, type: long}
+                  - {element: edge, label: paid, property: a, type: long}
+                  - {element: vertex, label: paid, properties: [a, "b, c"], types: [long, ip], unique: true}
+                  - {element: edge, properties: [a, b], types: [string, datetime]}
+                """, "schema.yaml");
+        Schema schema = spec.applyTo(Schema.EMPTY);
+        SchemaReport report = Json.readResponse(Json.toBytes(SchemaReport.of(schema, List.of())), SchemaReport.class);
+
+        assertThat(schema.indexes())
+                .extracting(IndexDefinition::getName)
+                .containsExactly("paid.a", "edge paid.a", "paid.(a, b, c)", "edge *.(a, b)");
+        assertThat(SchemaFile.parse(SchemaFile.format(report), "schema.yaml")).isEqualTo(spec);
+        assertThat(Json.MAPPER.readValue(Json.toBytes(spec), SchemaSpec.class)).isEqualTo(spec);
+        assertThat(SchemaSpec.CODEC.fromBytes(SchemaSpec.CODEC.toBytes(spec))).isEqualTo(spec);
+        assertThat(Schema.CODEC.fromBytes(Schema.CODEC.toBytes(schema))).isEqualTo(schema);
+    }
+
+    @Test
+    void writesAnIndexOnOnePropertyOfVerticesAsThePreviousReleaseDid() {
+        assertThat(Json.toBytes(new SchemaSpec.Index("a", "b", IndexType.IP, true)))
+                .asString(StandardCharsets.UTF_8)
+                .isEqualTo("{\"label\":\"a\",\"property\":\"b\",\"type\":\"IP\",\"unique\":true}");
     }
 
     @Test
@@ -197,6 +226,19 @@ class SchemaFileTest {
             indexes: &cycle [{label: *cycle , property: b, type: ip}] | expected a name
             indexes: [&cycle {<<: *cycle , type: ip}]               | lacks 'property'
             indexes: [{label: !!int a, property: b, type: ip}]      | invalid YAML
+            indexes: [{properties: [a, b], types: [long]}]          | propertyCount=2 and typeCount=1
+            indexes: [{properties: [a, b], type: long}]             | either 'property' and 'type', or the lists
+            indexes: [{properties: [a, b]}]                         | lacks 'types'
+            indexes: [{properties: a, types: long}]                 | expected a list of names
+            indexes: [{properties: [], types: []}]                  | expected a list of names
+            indexes: [{properties: [a, 1], types: [long, long]}]    | in quotes
+            indexes: [{properties: [a, a], types: [long, long]}]    | index=*.(a, a) names a property twice
+            indexes: [{properties: [a, b], types: [long, text]}]    | type=text
+            indexes: [{properties: [a, b, c, d, e, f, g, h, i], types: [ip]}] | propertyCount=9; expected 1 to 8
+            indexes: [{element: edge, property: a, type: text}]     | type=text
+            indexes: [{element: edge, property: a, type: ip, unique: true}] | supply their ids
+            indexes: [{element: edges, property: a, type: ip}]      | expected vertex or edge
+            indexes: [{property: a, type: ip}, {properties: [a], types: [long]}] | two indexes
             edge_order: [{label: a, property: b}, {label: a, property: c}] | two edge orders
             indexes: [{label: , property: b, type: ip}]             | expected a name
             indexes: [{property: "a\\ud83d", type: ip}]             | unpaired UTF-16 surrogate
