@@ -35,6 +35,10 @@ final class AssumedVertices {
         isAllowed = true;
     }
 
+    void forbidAssumptions() {
+        isAllowed = false;
+    }
+
     /** See {@link GraphTransaction#tryExpectVertices}. */
     boolean tryExpectVertices(Collection<ElementId> ids) {
         boolean isAccepted = isAllowed && assumedIds.size() + ids.size() <= MAX_COUNT;

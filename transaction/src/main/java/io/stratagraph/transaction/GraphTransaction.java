@@ -1,4 +1,5 @@
 package io.stratagraph.transaction;
+import java.util.Objects;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.EdgeRecord;
@@ -45,7 +46,8 @@ public final class GraphTransaction {
     private final GraphReader prefetchReader;
     private final List<Runnable> abortListeners = new ArrayList<>(0);
     private boolean hasPlannedUpsert;
-    private boolean isProvisional;
+    /** Set if the snapshot is provisional. Completes with whether it includes every acknowledged write. */
+    private @Nullable CompletableFuture<Boolean> snapshotConfirmation;
 
     GraphTransaction(IndexClient indexClient, Snapshot snapshot, Mode mode, WriteOptions options) {
         this.snapshot = snapshot;
@@ -109,11 +111,27 @@ public final class GraphTransaction {
 
     /** Returns whether the snapshot is from before the request began. The transaction is then discarded if it may lack an acknowledged write. */
     public boolean isProvisional() {
-        return isProvisional;
+        return snapshotConfirmation != null;
     }
 
-    void markProvisional() {
-        isProvisional = true;
+    void markProvisional(CompletableFuture<Boolean> confirmation) {
+        snapshotConfirmation = confirmation;
+    }
+
+    /**
+     * Ends the assumptions of {@link #tryExpectVertices}, and fails if one of them or a provisional snapshot is wrong. A query must wait for
+     * this before costly work: a timeout or a lack of memory ends its request, which could then not run again.
+     */
+    public CompletableFuture<Void> verifySpeculation() {
+        if (state == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        state.assumptions().forbidAssumptions();
+        CompletableFuture<Boolean> confirmation =
+                Objects.requireNonNullElseGet(snapshotConfirmation, () -> CompletableFuture.completedFuture(true));
+        return confirmation.thenCompose(isConfirmed -> isConfirmed
+                ? state.assumptions().verifyByReading()
+                : CompletableFuture.failedFuture(new WrongAssumptionException()));
     }
 
     /** Sets the isolation of the reads that follow. Ignored when read-only. */

@@ -458,7 +458,7 @@ public final class TransactionManager {
             CompletableFuture<Boolean> confirmation =
                     view.getWriteTimestamp().thenApply(_ -> view.getStableTimestamp() <= timestamp);
             GraphTransaction transaction = createTransaction(timestamp, mode, options, context);
-            transaction.markProvisional();
+            transaction.markProvisional(confirmation);
             executeBody(transaction)
                     .whenComplete((value, error) -> confirmation.whenComplete((isConfirmed, timestampError) -> {
                         if (timestampError == null && isConfirmed) {

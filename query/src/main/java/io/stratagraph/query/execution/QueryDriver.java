@@ -32,6 +32,9 @@ public final class QueryDriver {
      */
     private static final long MAX_INLINE_WORK_UNITS = RequestContext.SHORT_READ_WORK_UNITS / 5;
 
+    /** A write does at most about this much work on vertices that may be absent, or on a snapshot that may be stale. */
+    private static final long MAX_SPECULATIVE_WORK_UNITS = 512;
+
     private final EventLoop loop;
 
     private final RequestContext request;
@@ -46,6 +49,9 @@ public final class QueryDriver {
     private boolean isActive;
     /** Whether a future has completed during the current pass over the operators, which may have missed it. */
     private boolean hasNewEvent;
+
+    /** Null until the query has passed {@link #MAX_SPECULATIVE_WORK_UNITS}. */
+    private @Nullable CompletableFuture<Void> speculationCheck;
 
     private QueryDriver(
             QueryPlan plan, GraphTransaction transaction, EventLoop loop, RequestContext request, ResultSink sink) {
@@ -150,7 +156,7 @@ public final class QueryDriver {
             do {
                 hasNewEvent = false;
                 request.throwIfCancelled();
-                isFinished = Objects.requireNonNull(writer).poll();
+                isFinished = pollSpeculationCheck() && Objects.requireNonNull(writer).poll();
             } while (!isFinished && hasNewEvent && !context.mustYield());
         } catch (RuntimeException | StackOverflowError e) {
             finishQuery();
@@ -170,6 +176,21 @@ public final class QueryDriver {
         } else {
             isActive = false;
         }
+    }
+
+    /** Returns whether the operators may run. If not, the query must suspend. */
+    private boolean pollSpeculationCheck() {
+        if (request.getWorkUnits() <= MAX_SPECULATIVE_WORK_UNITS) {
+            return true;
+        }
+        if (speculationCheck == null) {
+            speculationCheck = context.watchFuture(context.transaction.verifySpeculation());
+        }
+        if (!speculationCheck.isDone()) {
+            return false;
+        }
+        speculationCheck.join();
+        return true;
     }
 
     private void finishQuery() {

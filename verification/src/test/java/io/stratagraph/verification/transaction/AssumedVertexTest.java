@@ -1,4 +1,5 @@
 package io.stratagraph.verification.transaction;
+import org.junit.jupiter.params.provider.ValueSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -58,8 +59,26 @@ class AssumedVertexTest {
         assertThat(runner.runScript("g.V().count()").results()).containsExactly(10L);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "g.V(99).repeat(identity()).times(5000).addV('card').count()",
+        "g.V(99).V().V().V().V().V().path().fold().unfold().addV('card').count()"
+    })
+    void absentVertexCausesLittleWork(String script) {
+        assertThat(runWrite(script)).containsExactly(0L);
+
+        assertThat(attempts).hasSize(2);
+        assertThat(attempts.getLast().getContext().getWorkUnits()).isLessThan(2_000);
+    }
+
     @Test
-    void refusesEdgeToAbsentVertex() {
+    void costlyWriteAtPresentVertexRunsOnce() {
+        assertThat(runWrite("g.V(1).V().V().V().V().path().count().addV('card').count()")).containsExactly(1L);
+
+        assertThat(attempts).hasSize(1);
+    }
+
+    @Test void refusesEdgeToAbsentVertex() {
         assertThatThrownBy(() -> runWrite("g.V(1).property('a', 1).addE('paid').to(__.V(99)).count()"))
                 .hasMessageContaining("must resolve to a Vertex");
         assertThatThrownBy(() ->
