@@ -116,6 +116,11 @@ public final class ElementId implements Comparable<ElementId> {
         return reader.readBigEndian(getIntegerByteCount(tag));
     }
 
+    /** Like the other overload, for the integer that follows its {@code tag} at {@code offset}. */
+    static long readInteger(byte[] bytes, int offset, int tag) {
+        return ByteReader.decodeBigEndian(bytes, offset, getIntegerByteCount(tag));
+    }
+
     private static int getIntegerByteCount(int tag) {
         if (tag > STRING_TAG) {
             throw new MalformedDataException("Unknown id tag=" + tag);

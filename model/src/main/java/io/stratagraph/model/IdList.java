@@ -119,11 +119,14 @@ public final class IdList extends AbstractList<ElementId> implements RandomAcces
 
     /** Returns whether the id at {@code index} is the one whose encoding starts at {@code offset} of {@code bytes}. */
     public boolean equalsEncoded(int index, byte[] bytes, int offset) {
-        ByteReader reader = new ByteReader(bytes, offset, bytes.length - offset);
-        int tag = reader.readByte();
+        int tag = bytes[offset] & 0xFF;
         if (tag != ElementId.STRING_TAG) {
-            return !isString(index) && bits[index] == ElementId.readInteger(reader, tag);
+            return !isString(index) && bits[index] == ElementId.readInteger(bytes, offset + 1, tag);
         }
+        if (bytes[offset + 1] >= 0) {
+            return equalsString(index, bytes, offset + 2, bytes[offset + 1]);
+        }
+        ByteReader reader = new ByteReader(bytes, offset + 1, bytes.length - offset - 1);
         int length = reader.readVarInt();
         return equalsString(index, bytes, reader.skip(length), length);
     }
@@ -180,13 +183,14 @@ public final class IdList extends AbstractList<ElementId> implements RandomAcces
 
     /** Adds the id whose encoding starts at {@code offset} of {@code bytes}. */
     public void addEncoded(byte[] bytes, int offset) {
-        ByteReader reader = new ByteReader(bytes, offset, bytes.length - offset);
-        int tag = reader.readByte();
-        if (tag == ElementId.STRING_TAG) {
-            int length = reader.readVarInt();
-            addString(bytes, reader.skip(length), length);
+        // A reader would be allocated for each id, since the compiler does not inline all of its calls.
+        int tag = bytes[offset] & 0xFF;
+        if (tag != ElementId.STRING_TAG) {
+            addInteger(ElementId.readInteger(bytes, offset + 1, tag));
+        } else if (bytes[offset + 1] >= 0) {
+            addString(bytes, offset + 2, bytes[offset + 1]);
         } else {
-            addInteger(ElementId.readInteger(reader, tag));
+            addEncoded(new ByteReader(bytes, offset, bytes.length - offset), 1);
         }
     }
 
@@ -306,8 +310,12 @@ public final class IdList extends AbstractList<ElementId> implements RandomAcces
 
     private void ensureCapacity(int addedCount) {
         if (addedCount > bits.length - size) {
-            bits = Arrays.copyOf(bits, Math.max(Math.addExact(size, addedCount), 2 * size));
-            spans = spans == null ? null : Arrays.copyOf(spans, bits.length);
+            growArrays(addedCount);
         }
+    }
+
+    private void growArrays(int addedCount) {
+        bits = Arrays.copyOf(bits, Math.max(Math.addExact(size, addedCount), 2 * size));
+        spans = spans == null ? null : Arrays.copyOf(spans, bits.length);
     }
 }

@@ -1,5 +1,4 @@
 package io.stratagraph.transaction;
-import java.util.Objects;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.EdgeRecord;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

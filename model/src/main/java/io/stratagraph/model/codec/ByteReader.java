@@ -129,13 +129,17 @@ public final class ByteReader {
 
     /** Reads an unsigned big-endian integer of at most eight bytes. */
     public long readBigEndian(int byteCount) {
-        int start = skip(byteCount);
-        if (byteCount > 0 && start <= buffer.length - Long.BYTES) {
-            return (long) ByteWriter.LONG.get(buffer, start) >>> (Long.SIZE - Byte.SIZE * byteCount);
+        return decodeBigEndian(buffer, skip(byteCount), byteCount);
+    }
+
+    /** Like {@link #readBigEndian}, at {@code start} of {@code bytes}. */
+    public static long decodeBigEndian(byte[] bytes, int start, int byteCount) {
+        if (byteCount > 0 && start <= bytes.length - Long.BYTES) {
+            return (long) ByteWriter.LONG.get(bytes, start) >>> (Long.SIZE - Byte.SIZE * byteCount);
         }
         long value = 0;
-        for (int offset = start; offset < position; offset++) {
-            value = value << Byte.SIZE | (buffer[offset] & 0xFF);
+        for (int offset = start; offset < start + byteCount; offset++) {
+            value = value << Byte.SIZE | (bytes[offset] & 0xFF);
         }
         return value;
     }

@@ -12,6 +12,7 @@ import java.util.Objects;
 public final class ByteWriter {
     static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle SHORT = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
     private static final int MAX_VAR_LONG_BYTES = 10;
 
     private byte[] buffer;
@@ -32,6 +33,13 @@ public final class ByteWriter {
 
     public void writeBoolean(boolean value) {
         writeByte(value ? 1 : 0);
+    }
+
+    /** Writes the low 16 bits of {@code value}. */
+    public void writeShort(int value) {
+        ensureCapacity(Short.BYTES);
+        SHORT.set(buffer, size, (short) value);
+        size += Short.BYTES;
     }
 
     public void writeInt(int value) {

@@ -156,7 +156,8 @@ public final class QueryDriver {
             do {
                 hasNewEvent = false;
                 request.throwIfCancelled();
-                isFinished = pollSpeculationCheck() && Objects.requireNonNull(writer).poll();
+                isFinished =
+                        pollSpeculationCheck() && Objects.requireNonNull(writer).poll();
             } while (!isFinished && hasNewEvent && !context.mustYield());
         } catch (RuntimeException | StackOverflowError e) {
             finishQuery();

@@ -1,5 +1,4 @@
 package io.stratagraph.verification.transaction;
-import org.junit.jupiter.params.provider.ValueSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write does not read the vertices of which it needs only the existence, and has the same outcome as if it did. */
 class AssumedVertexTest {
@@ -60,10 +60,11 @@ class AssumedVertexTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "g.V(99).repeat(identity()).times(5000).addV('card').count()",
-        "g.V(99).V().V().V().V().V().path().fold().unfold().addV('card').count()"
-    })
+    @ValueSource(
+            strings = {
+                "g.V(99).repeat(identity()).times(5000).addV('card').count()",
+                "g.V(99).V().V().V().V().V().path().fold().unfold().addV('card').count()"
+            })
     void absentVertexCausesLittleWork(String script) {
         assertThat(runWrite(script)).containsExactly(0L);
 
@@ -73,12 +74,14 @@ class AssumedVertexTest {
 
     @Test
     void costlyWriteAtPresentVertexRunsOnce() {
-        assertThat(runWrite("g.V(1).V().V().V().V().path().count().addV('card').count()")).containsExactly(1L);
+        assertThat(runWrite("g.V(1).V().V().V().V().path().count().addV('card').count()"))
+                .containsExactly(1L);
 
         assertThat(attempts).hasSize(1);
     }
 
-    @Test void refusesEdgeToAbsentVertex() {
+    @Test
+    void refusesEdgeToAbsentVertex() {
         assertThatThrownBy(() -> runWrite("g.V(1).property('a', 1).addE('paid').to(__.V(99)).count()"))
                 .hasMessageContaining("must resolve to a Vertex");
         assertThatThrownBy(() ->

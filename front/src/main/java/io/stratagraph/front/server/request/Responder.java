@@ -1,9 +1,6 @@
 package io.stratagraph.front.server.request;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.UnpooledByteBufAllocator;
-import io.netty.buffer.UnpooledHeapByteBuf;
 import io.stratagraph.front.server.driver.DriverProfile;
 import io.stratagraph.front.server.wire.UnreadableValue;
 import io.stratagraph.front.server.wire.WireFormat;
@@ -18,14 +15,9 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.tinkerpop.gremlin.util.message.ResponseStatusCode;
-import org.jspecify.annotations.Nullable;
 
 /** The reply channel of one request: any number of partial messages, then one final message or one error. */
 public abstract class Responder {
-    private static final int TYPICAL_HEADER_BYTES = 64;
-    private static final int TYPICAL_VALUE_BYTES = 24;
-    private static final int MAX_INITIAL_BYTES = 16 << 10;
-    static final int MAX_MESSAGE_BYTES = 256 << 20;
 
     /** An HTTP response is encoded in pieces, because the collector handles a large array badly. */
     private static final int UNSTREAMED_PIECE_SIZE = 128;
@@ -157,30 +149,14 @@ public abstract class Responder {
         return format.getMimeType();
     }
 
-    /** A buffer that is too small is copied as it grows. */
-    private static int estimateSize(@Nullable List<?> results) {
-        if (results == null || results.isEmpty()) {
-            return TYPICAL_HEADER_BYTES;
-        }
-        long valuesPerResult = results.getFirst() instanceof Map<?, ?> map ? 2L + map.size() : 1;
-        return (int) Math.min(
-                MAX_INITIAL_BYTES, TYPICAL_HEADER_BYTES + TYPICAL_VALUE_BYTES * valuesPerResult * results.size());
-    }
-
     private ByteBuf encodeResponse(WireResponse response) {
-        // A heap buffer costs less than a pooled one, and needs no release if the attempt is abandoned.
-        ByteBuf message = new UnpooledHeapByteBuf(
-                UnpooledByteBufAllocator.DEFAULT,
-                estimateSize(response.results()) + ByteBufUtil.utf8MaxBytes(response.message()),
-                MAX_MESSAGE_BYTES);
         try {
-            format.encodeResponse(response, message);
-            return message;
+            return format.encodeResponse(response);
         } catch (StratagraphException e) {
             throw e;
         } catch (IOException | RuntimeException | OutOfMemoryError | StackOverflowError e) {
             throw StratagraphException.invalidRequest("cannot encode the results as %s in at most %d bytes: %s"
-                    .formatted(format.getMimeType(), MAX_MESSAGE_BYTES, e.getMessage()));
+                    .formatted(format.getMimeType(), WireResponse.MAX_BYTES, e.getMessage()));
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.stratagraph.front.server.request;
 
 import io.netty.buffer.ByteBuf;
+import io.stratagraph.front.server.wire.WireResponse;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.query.execution.ResultSink;
 import io.stratagraph.query.language.QueryLimits;
@@ -121,9 +122,9 @@ public final class ResultStream implements ResultSink {
                 throw QueryLimits.newLimitError(
                         "bytes in the results of a write; end it with iterate()", MAX_HELD_BYTES);
             }
-            if (!responder.isStreaming() && encodedByteCount > Responder.MAX_MESSAGE_BYTES) {
+            if (!responder.isStreaming() && encodedByteCount > WireResponse.MAX_BYTES) {
                 throw QueryLimits.newLimitError(
-                        "bytes in one response; a WebSocket streams any number", Responder.MAX_MESSAGE_BYTES);
+                        "bytes in one response; a WebSocket streams any number", WireResponse.MAX_BYTES);
             }
             request.state().reserveMemory(message.capacity());
             heldMessages.add(message);

@@ -1,12 +1,11 @@
 package io.stratagraph.front.server.wire;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.stratagraph.front.server.driver.DriverProfile;
 import io.stratagraph.front.server.driver.WireDates;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.ByteReader;
+import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.typed.ValueCodec;
 import io.stratagraph.model.graph.EncodedProperties;
 import io.stratagraph.query.language.VertexPropertyIds;
@@ -19,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.Tree;
@@ -30,24 +30,26 @@ import org.apache.tinkerpop.gremlin.util.ser.NettyBufferFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes one GraphBinary response. Writes the frequent types directly, without a serializer look-up,
+ * Encodes one GraphBinary response. Writes the frequent types directly, without a serializer look-up or a {@link ByteBuf},
  * and hands the others to TinkerPop's serializers, which call back into it for their parts.
  */
 final class GraphBinaryEncoder extends GraphBinaryWriter {
     private static final NettyBufferFactory BUFFER_FACTORY = new NettyBufferFactory();
     private static final int PRESENT = 0;
     private static final int ABSENT = 1;
-
     private static final byte[] ID_TOKEN = encodeToken(T.id);
     private static final byte[] LABEL_TOKEN = encodeToken(T.label);
 
-    private final ByteBuf output;
+    private final ByteWriter output;
     private final DriverProfile driver;
+
+    /** What TinkerPop's serializers have written after the bytes of {@code output}. Null until the first needs it. */
+    private @Nullable ByteBuf serializerOutput;
 
     /** Where the first binary value for the JavaScript driver ends. That driver throws if any byte follows it. */
     private int binaryEndIndex = Integer.MAX_VALUE;
 
-    GraphBinaryEncoder(ByteBuf output, DriverProfile driver) {
+    GraphBinaryEncoder(ByteWriter output, DriverProfile driver) {
         this.driver = driver;
         this.output = output;
     }
@@ -57,12 +59,19 @@ final class GraphBinaryEncoder extends GraphBinaryWriter {
         UUID requestId = response.requestId();
         output.writeByte(requestId == null ? ABSENT : PRESENT);
         if (requestId != null) {
-            output.writeLong(requestId.getMostSignificantBits()).writeLong(requestId.getLeastSignificantBits());
+            output.writeLong(requestId.getMostSignificantBits());
+            output.writeLong(requestId.getLeastSignificantBits());
         }
-        output.writeInt(response.status().getValue()).writeByte(PRESENT);
+        output.writeInt(response.status().getValue());
+        output.writeByte(PRESENT);
         writeString(response.message());
-        writeMap(response.attributes());
-        writeMap(Map.of());
+        if (response.attributes().isEmpty()) {
+            output.writeInt(0);
+        } else {
+            writeMap(response.attributes());
+        }
+        // The size of the result's metadata.
+        output.writeInt(0);
         List<?> results = response.results();
         if (results == null) {
             writeQualifiedValue(null);
@@ -70,13 +79,15 @@ final class GraphBinaryEncoder extends GraphBinaryWriter {
         }
         writeHeader(DataType.LIST).writeInt(results.size());
         for (Object result : results) {
-            Object value = result instanceof Traverser<?> traverser ? traverser.get() : result;
+            Traverser<?> traverser = result instanceof Traverser<?> bulked ? bulked : null;
+            Object value = traverser == null ? result : traverser.get();
             if (response.asTraversers()) {
-                writeHeader(DataType.TRAVERSER).writeLong(result instanceof Traverser<?> bulked ? bulked.bulk() : 1);
+                writeHeader(DataType.TRAVERSER).writeLong(traverser == null ? 1 : traverser.bulk());
             }
             writeQualifiedValue(resultsAsStrings ? String.valueOf(value) : value);
         }
-        if (output.writerIndex() > binaryEndIndex) {
+        checkSize();
+        if (output.getSize() > binaryEndIndex) {
             throw StratagraphException.invalidRequest(
                     "over GraphBinary, the JavaScript driver reads a binary value only as the last of a response; request it alone with values(key), leave it out, or use GraphSON");
         }
@@ -84,32 +95,40 @@ final class GraphBinaryEncoder extends GraphBinaryWriter {
 
     @Override
     public <V> void write(@Nullable V value, Buffer buffer) throws IOException {
+        takeSerializerOutput();
         writeQualifiedValue(value);
     }
 
-    private void writeQualifiedValue(@Nullable Object result) throws IOException {
-        if (result instanceof VertexMap map) {
+    /** Apart from {@link #writeOtherValue}, so that the compiled code of a typical response is small. */
+    void writeQualifiedValue(@Nullable Object result) throws IOException {
+        checkSize();
+        if (result instanceof Long number && !driver.roundsLong(number)) {
+            writeHeader(DataType.LONG).writeLong(number);
+        } else if (result instanceof String text) {
+            writeHeader(DataType.STRING);
+            writeString(text);
+        } else if (result instanceof VertexMap map) {
             writeVertexMap(map);
-            return;
-        }
-        if (result instanceof EncodedVertex vertex) {
+        } else if (result instanceof EncodedVertex vertex) {
             writeVertex(vertex);
-            return;
+        } else {
+            writeOtherValue(driver.toReadableValue(result));
         }
-        Object value = driver.toReadableValue(result);
+    }
+
+    private void writeOtherValue(@Nullable Object value) throws IOException {
         switch (value) {
-            case null -> output.writeByte(DataType.UNSPECIFIED_NULL.getCode()).writeByte(ABSENT);
-            case String text -> {
-                writeHeader(DataType.STRING);
-                writeString(text);
+            case null -> {
+                output.writeByte(DataType.UNSPECIFIED_NULL.getCode());
+                output.writeByte(ABSENT);
             }
             case Long number when driver.roundsLong(number) -> writeQualifiedValue(BigInteger.valueOf(number));
-            case Long number -> writeHeader(DataType.LONG).writeLong(number);
+            case Long _, String _ -> writeQualifiedValue(value);
             case Integer number -> writeHeader(DataType.INT).writeInt(number);
-            case Double number -> writeHeader(DataType.DOUBLE).writeDouble(number);
+            case Double number -> writeHeader(DataType.DOUBLE).writeLong(Double.doubleToRawLongBits(number));
             case Boolean flag -> writeHeader(DataType.BOOLEAN).writeBoolean(flag);
             case T token ->
-                output.writeBytes(token == T.id ? ID_TOKEN : token == T.label ? LABEL_TOKEN : encodeToken(token));
+                output.writeRaw(token == T.id ? ID_TOKEN : token == T.label ? LABEL_TOKEN : encodeToken(token));
             case Map<?, ?> map
             when !(map instanceof Tree) -> {
                 writeHeader(DataType.MAP);
@@ -124,14 +143,34 @@ final class GraphBinaryEncoder extends GraphBinaryWriter {
             case OffsetDateTime date when !driver.readsOffsetDateTime() -> writeQualifiedValue(WireDates.toDate(date));
             case ByteBuffer bytes
             when driver.readsBinaryOnlyAtEnd() -> {
-                super.write(bytes, BUFFER_FACTORY.create(output));
-                binaryEndIndex = Math.min(binaryEndIndex, output.writerIndex());
+                writeWithSerializer(bytes);
+                binaryEndIndex = Math.min(binaryEndIndex, output.getSize());
             }
             case UnreadableValue unreadable -> {
                 writeHeader(DataType.DIRECTION);
                 writeQualifiedValue(unreadable.text());
             }
-            default -> super.write(value, BUFFER_FACTORY.create(output));
+            default -> writeWithSerializer(value);
+        }
+    }
+
+    private void writeWithSerializer(Object value) throws IOException {
+        if (serializerOutput == null) {
+            serializerOutput = WireResponse.createBuffer(0);
+        }
+        super.write(value, BUFFER_FACTORY.create(serializerOutput));
+        takeSerializerOutput();
+    }
+
+    private void takeSerializerOutput() {
+        ByteBuf bytes = Objects.requireNonNull(serializerOutput);
+        output.writeRaw(bytes.array(), 0, bytes.writerIndex());
+        bytes.clear();
+    }
+
+    private void checkSize() throws IOException {
+        if (output.getSize() > WireResponse.MAX_BYTES) {
+            throw new IOException("the message has at least byteCount=" + output.getSize());
         }
     }
 
@@ -139,9 +178,9 @@ final class GraphBinaryEncoder extends GraphBinaryWriter {
     private void writeVertexMap(VertexMap map) throws IOException {
         writeHeader(DataType.MAP).writeInt(map.size());
         if (map.hasTokens()) {
-            output.writeBytes(ID_TOKEN);
+            output.writeRaw(ID_TOKEN);
             writeQualifiedValue(map.getId().toValue());
-            output.writeBytes(LABEL_TOKEN);
+            output.writeRaw(LABEL_TOKEN);
             writeQualifiedValue(map.getLabel());
         }
         for (EncodedProperties.Cursor property = map.getProperties().openCursor(); property.next(); ) {
@@ -162,8 +201,8 @@ final class GraphBinaryEncoder extends GraphBinaryWriter {
         for (EncodedProperties.Cursor property = vertex.getProperties().openCursor(); property.next(); ) {
             writeHeader(DataType.VERTEXPROPERTY);
             writeQualifiedValue(VertexPropertyIds.deriveFirstId(vertex.getId(), property.getKey()));
-            output.writeInt(property.getKeyLength())
-                    .writeBytes(property.getReader().getBuffer(), property.getKeyOffset(), property.getKeyLength());
+            output.writeInt(property.getKeyLength());
+            output.writeRaw(property.getReader().getBuffer(), property.getKeyOffset(), property.getKeyLength());
             writeStoredValue(property.getReader());
             // The parent, and the meta-properties.
             writeQualifiedValue(null);
@@ -181,25 +220,27 @@ final class GraphBinaryEncoder extends GraphBinaryWriter {
     }
 
     private void writeUtf8(byte[] bytes, int offset, int length) {
-        writeHeader(DataType.STRING).writeInt(length).writeBytes(bytes, offset, length);
+        writeHeader(DataType.STRING).writeInt(length);
+        output.writeRaw(bytes, offset, length);
     }
 
     private static byte[] encodeToken(T token) {
-        GraphBinaryEncoder encoder = new GraphBinaryEncoder(Unpooled.buffer(), DriverProfile.UNKNOWN);
+        GraphBinaryEncoder encoder = new GraphBinaryEncoder(new ByteWriter(), DriverProfile.UNKNOWN);
         encoder.writeHeader(DataType.T);
         encoder.writeHeader(DataType.STRING);
         encoder.writeString(token.name());
-        return ByteBufUtil.getBytes(encoder.output);
+        return encoder.output.toByteArray();
     }
 
-    private ByteBuf writeHeader(DataType type) {
-        return output.writeShort(type.getCode() << Byte.SIZE | PRESENT);
+    private ByteWriter writeHeader(DataType type) {
+        output.writeShort(type.getCode() << Byte.SIZE | PRESENT);
+        return output;
     }
 
     private void writeString(String text) {
-        // The JDK's encoder is vectorized, and Netty's is not.
         byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-        output.writeInt(bytes.length).writeBytes(bytes);
+        output.writeInt(bytes.length);
+        output.writeRaw(bytes);
     }
 
     private void writeMap(Map<?, ?> map) throws IOException {

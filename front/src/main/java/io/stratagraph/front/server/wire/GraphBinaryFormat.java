@@ -2,6 +2,7 @@ package io.stratagraph.front.server.wire;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.stratagraph.model.codec.ByteWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -43,9 +44,11 @@ public final class GraphBinaryFormat implements WireFormat {
     }
 
     @Override
-    public void encodeResponse(WireResponse response, ByteBuf output) throws IOException {
+    public ByteBuf encodeResponse(WireResponse response) throws IOException {
+        ByteWriter output = new ByteWriter(response.estimateBytes());
         response.driver().checkResults(response.results(), true);
         new GraphBinaryEncoder(output, response.driver()).encodeResponse(response, resultsAsStrings);
+        return Unpooled.wrappedBuffer(output.getBuffer()).writerIndex(output.getSize());
     }
 
     /** A response ends with the count of its results, and then the results. */

@@ -99,7 +99,8 @@ public final class GraphSonFormat implements WireFormat {
     }
 
     @Override
-    public void encodeResponse(WireResponse response, ByteBuf output) throws IOException {
+    public ByteBuf encodeResponse(WireResponse response) throws IOException {
+        ByteBuf output = WireResponse.createBuffer(response.estimateBytes());
         boolean isTyped = mimeType.equals(MIME_TYPE);
         if (isTyped) {
             response.driver().checkResults(response.results(), false);
@@ -117,6 +118,7 @@ public final class GraphSonFormat implements WireFormat {
         } else {
             encodeWithMapper(response, writer, output);
         }
+        return output;
     }
 
     /** Encodes any response, with the mapper of this format or with {@link #selectTypedMapper}. */

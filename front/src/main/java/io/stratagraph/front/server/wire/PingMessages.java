@@ -2,7 +2,6 @@ package io.stratagraph.front.server.wire;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -57,12 +56,10 @@ public final class PingMessages {
                     .formatted(status.isSuccess() ? requestId : text, status.getValue())
                     .getBytes(StandardCharsets.US_ASCII);
         }
-        ByteBuf message = Unpooled.buffer(MAX_PAYLOAD_BYTES);
         try {
-            format.encodeResponse(WireResponse.ofStatus(requestId, status, text), message);
+            return ByteBufUtil.getBytes(format.encodeResponse(WireResponse.ofStatus(requestId, status, text)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return ByteBufUtil.getBytes(message);
     }
 }

@@ -38,7 +38,8 @@ public enum PlanTextFormat implements WireFormat {
     }
 
     @Override
-    public void encodeResponse(WireResponse response, ByteBuf output) {
+    public ByteBuf encodeResponse(WireResponse response) {
+        ByteBuf output = WireResponse.createBuffer(response.estimateBytes());
         for (Object report : Objects.requireNonNullElse(response.results(), List.of())) {
             output.writeCharSequence(title + "\n\n" + report + "\n", StandardCharsets.UTF_8);
             if (report instanceof TraversalMetrics metrics) {
@@ -48,6 +49,7 @@ public enum PlanTextFormat implements WireFormat {
                         StandardCharsets.UTF_8);
             }
         }
+        return output;
     }
 
     @Override

@@ -1,7 +1,6 @@
 package io.stratagraph.front.server.wire;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.stratagraph.front.server.driver.DriverProfile;
 import io.stratagraph.model.StratagraphException;
@@ -26,14 +25,14 @@ public final class ResultListCodec implements Codec<List<@Nullable Object>> {
 
     @Override
     public void encode(ByteWriter writer, List<@Nullable Object> results) {
-        ByteBuf bytes = Unpooled.buffer();
+        ByteWriter bytes = new ByteWriter();
         try {
-            new GraphBinaryEncoder(bytes, DriverProfile.UNKNOWN).write(results, wrapBuffer(bytes));
+            new GraphBinaryEncoder(bytes, DriverProfile.UNKNOWN).writeQualifiedValue(results);
         } catch (IOException e) {
             throw StratagraphException.invalidRequest(
                     "cannot store the results with idempotencyKey: " + e.getMessage());
         }
-        writer.writeBytes(ByteBufUtil.getBytes(bytes));
+        writer.writeBytes(bytes.toByteArray());
     }
 
     @Override

@@ -34,7 +34,8 @@ public interface WireFormat {
         return null;
     }
 
-    void encodeResponse(WireResponse response, ByteBuf output) throws IOException;
+    /** Returns the encoding in a heap buffer, which needs no release. Throws if it exceeds {@link WireResponse#MAX_BYTES}. */
+    ByteBuf encodeResponse(WireResponse response) throws IOException;
 
     /** Joins encoded responses that differ from {@code emptyResponse} only by having results, without copying those. */
     ByteBuf joinResponses(ByteBuf emptyResponse, Collection<ByteBuf> responses);

@@ -231,11 +231,10 @@ class DirectEncodingTest {
 
     /** Returns the bytes of the response, or the message of its refusal. */
     private static String encodeResults(List<Object> results, WireFormat format, String userAgent) throws IOException {
-        ByteBuf output = Unpooled.buffer();
         DriverProfile driver = DriverProfile.fromUserAgent(userAgent, true);
         try {
-            format.encodeResponse(
-                    WireResponse.ofResults(new UUID(0, 1), ResponseStatusCode.SUCCESS, results, true, driver), output);
+            ByteBuf output = format.encodeResponse(
+                    WireResponse.ofResults(new UUID(0, 1), ResponseStatusCode.SUCCESS, results, true, driver));
             return format instanceof GraphSonFormat
                     ? output.toString(StandardCharsets.UTF_8)
                     : ByteBufUtil.hexDump(output);

@@ -58,12 +58,9 @@ class DriverValuesTest {
     private static final Date DATE = Date.from(Instant.parse("2024-01-31T08:30:00.123Z"));
 
     private static ByteBuf encodeResult(WireFormat format, String userAgent, Object result) throws IOException {
-        ByteBuf message = Unpooled.buffer();
         DriverProfile driver = DriverProfile.fromUserAgent(userAgent, true);
-        format.encodeResponse(
-                WireResponse.ofResults(new UUID(0, 1), ResponseStatusCode.SUCCESS, List.of(result), false, driver),
-                message);
-        return message;
+        return format.encodeResponse(
+                WireResponse.ofResults(new UUID(0, 1), ResponseStatusCode.SUCCESS, List.of(result), false, driver));
     }
 
     private static Object transferResult(Format format, String userAgent, Object result) throws IOException {

@@ -129,12 +129,9 @@ class WireFormatTest {
     @ParameterizedTest
     @EnumSource
     void encodesWhatTheStockSerializerDecodes(Format format) throws IOException {
-        ByteBuf message = Unpooled.buffer();
-        format.getFormat()
-                .encodeResponse(
-                        WireResponse.ofResults(
-                                REQUEST_ID, ResponseStatusCode.SUCCESS, VALUES, false, DriverProfile.UNKNOWN),
-                        message);
+        ByteBuf message = format.getFormat()
+                .encodeResponse(WireResponse.ofResults(
+                        REQUEST_ID, ResponseStatusCode.SUCCESS, VALUES, false, DriverProfile.UNKNOWN));
         assertThat(format.createStockSerializer()
                         .deserializeResponse(message)
                         .getResult()
@@ -349,11 +346,7 @@ class WireFormatTest {
     }
 
     private static ByteBuf encodeSuccess(WireFormat format, List<?> results, boolean asTraversers) throws IOException {
-        ByteBuf message = Unpooled.buffer();
-        format.encodeResponse(
-                WireResponse.ofResults(
-                        new UUID(1, 2), ResponseStatusCode.SUCCESS, results, asTraversers, DriverProfile.UNKNOWN),
-                message);
-        return message;
+        return format.encodeResponse(WireResponse.ofResults(
+                new UUID(1, 2), ResponseStatusCode.SUCCESS, results, asTraversers, DriverProfile.UNKNOWN));
     }
 }
