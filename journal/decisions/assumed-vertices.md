@@ -20,6 +20,10 @@ usually `fold().coalesce()`. A token bucket per lane stops assuming while more t
 
 Any final error of an attempt with an unverified assumption also repeats the request. `V(absent).V(1).property(unique, taken)` must return nothing, and not a violation.
 
+That rule missed the errors that end the request itself. `V(absent).V().both().both().path().fold().addV()` exceeded its memory, and an endless `repeat()` its timeout, on every try,
+where 0.3.0 returned nothing at once. An independent test found it. After 512 work units, the executor now waits until the assumed vertices are read and a provisional snapshot is confirmed.
+Verifying at the first read would have added two key reads to every `mergeE`.
+
 ## Gain
 
 `bin/simulate --costs`, before and after this change alone. The counts repeat exactly.

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.transaction.GraphTransaction;
 import io.stratagraph.verification.index.Front;
 import io.stratagraph.verification.index.IndexCluster;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AssumedVertexTest {
     private final ScriptRunner runner = new ScriptRunner(10);
     private final List<GraphTransaction> attempts = new ArrayList<>();
+    private final List<RequestContext> attemptContexts = new ArrayList<>();
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
@@ -62,14 +65,14 @@ class AssumedVertexTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "g.V(99).repeat(identity()).times(5000).addV('card').count()",
+                "g.V(99).V().V().V().V().V().path().count().is(gt(0)).addV('card').count()",
                 "g.V(99).V().V().V().V().V().path().fold().unfold().addV('card').count()"
             })
     void absentVertexCausesLittleWork(String script) {
         assertThat(runWrite(script)).containsExactly(0L);
 
         assertThat(attempts).hasSize(2);
-        assertThat(attempts.getLast().getContext().getWorkUnits()).isLessThan(2_000);
+        assertThat(attemptContexts.getFirst().getWorkUnits()).isLessThan(2_000);
     }
 
     @Test
@@ -141,7 +144,9 @@ class AssumedVertexTest {
         return runner.simulation
                 .await(runner.front.startTransaction(transaction -> {
                     attempts.add(transaction);
-                    return runner.startScript(transaction, script);
+                    CompletableFuture<ScriptRunner.Outcome> outcome = runner.startScript(transaction, script);
+                    attemptContexts.add(runner.request);
+                    return outcome;
                 }))
                 .results();
     }
