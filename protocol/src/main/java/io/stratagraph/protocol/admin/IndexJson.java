@@ -15,33 +15,37 @@ import org.jspecify.annotations.Nullable;
 /**
  * The JSON form of a {@link SchemaSpec.Index}, with the keys of a schema file. Release 0.3.0 reads an index on one property of vertices, and
  * refuses the further keys of any other.
+ *
+ * <p>It has fields instead of record components, because a request may omit no argument of a constructor.
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-record IndexJson(
-        @Nullable ElementType element,
-        String label,
-        @Nullable String property,
-        @Nullable IndexType type,
-        @Nullable List<String> properties,
-        @Nullable List<IndexType> types,
-        boolean unique) {
+final class IndexJson {
+    public @Nullable ElementType element;
+    public @Nullable String label;
+    public @Nullable String property;
+    public @Nullable IndexType type;
+    public @Nullable List<String> properties;
+    public @Nullable List<IndexType> types;
+    public boolean unique;
+
     @JsonSerialize(converter = Encoder.class)
     @JsonDeserialize(converter = Decoder.class)
     interface MixIn {}
 
     static IndexJson of(SchemaSpec.Index index) {
         IndexScope scope = index.scope();
-        ElementType element = scope.element() == ElementType.VERTEX ? null : scope.element();
-        return scope.isComposite()
-                ? new IndexJson(element, scope.label(), null, null, scope.properties(), index.types(), index.unique())
-                : new IndexJson(
-                        element,
-                        scope.label(),
-                        scope.properties().getFirst(),
-                        index.types().getFirst(),
-                        null,
-                        null,
-                        index.unique());
+        IndexJson json = new IndexJson();
+        json.element = scope.element() == ElementType.VERTEX ? null : scope.element();
+        json.label = scope.label();
+        json.unique = index.unique();
+        if (scope.isComposite()) {
+            json.properties = scope.properties();
+            json.types = index.types();
+        } else {
+            json.property = scope.properties().getFirst();
+            json.type = index.types().getFirst();
+        }
+        return json;
     }
 
     static final class Encoder extends StdConverter<SchemaSpec.Index, IndexJson> {
@@ -57,7 +61,7 @@ record IndexJson(
             return new SchemaSpec.Index(
                     new IndexScope(
                             Objects.requireNonNullElse(json.element, ElementType.VERTEX),
-                            json.label,
+                            Objects.requireNonNull(json.label, "An index lacks 'label'"),
                             listComponents(json.property, json.properties)),
                     listComponents(json.type, json.types),
                     json.unique);

@@ -50,15 +50,15 @@ public record SchemaReport(
         public static Index of(SchemaSpec.Index index, String state) {
             IndexJson json = IndexJson.of(index);
             return new Index(
-                    json.element() == null ? null : json.element().getName(),
-                    json.label(),
-                    json.property(),
-                    json.type() == null ? null : json.type().getName(),
-                    json.properties(),
-                    json.types() == null
+                    json.element == null ? null : json.element.getName(),
+                    index.scope().label(),
+                    json.property,
+                    json.type == null ? null : json.type.getName(),
+                    json.properties,
+                    json.types == null
                             ? null
-                            : json.types().stream().map(IndexType::getName).toList(),
-                    json.unique(),
+                            : json.types.stream().map(IndexType::getName).toList(),
+                    json.unique,
                     state);
         }
 
