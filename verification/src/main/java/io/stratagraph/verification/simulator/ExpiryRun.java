@@ -62,7 +62,7 @@ public final class ExpiryRun {
         List<CompletableFuture<?>> commands = new ArrayList<>();
         scheduleRandomly(2, period, () -> commands.add(workload.dropAndRecreateHub()));
         scheduleRandomly(1, period, () -> commands.add(schemaOperator.applySchema(workload.drawSchema())));
-        SplitScenario splits = new SplitScenario(cluster, workload::sendRandomRequest);
+        SplitScenario splits = new SplitScenario(cluster, workload::sendRandomRequest, false);
         splits.scheduleSplits(period, faults);
         simulation.runFor(period);
         faults.stop();

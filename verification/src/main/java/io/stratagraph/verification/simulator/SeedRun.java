@@ -95,6 +95,11 @@ public final class SeedRun {
      * @param trace receives a line for each phase, fault and message; null for no trace
      */
     public SeedRun(long seed, boolean losesMajority, @Nullable Consumer<String> trace) {
+        this(seed, losesMajority, false, trace);
+    }
+
+    /** With {@code requiresSplits}, the seed splits partitions even if it would not draw that. */
+    SeedRun(long seed, boolean losesMajority, boolean requiresSplits, @Nullable Consumer<String> trace) {
         this.losesMajority = losesMajority;
         simulation = new Simulation(seed);
         random = simulation.getRandom();
@@ -114,7 +119,7 @@ public final class SeedRun {
         schemaOperator = new SchemaOperator(cluster);
         indexChecker = new IndexChecker(cluster);
         feed = new FeedScenario(cluster, schemaOperator, losesMajority);
-        splits = new SplitScenario(cluster, this::sendRandomRequest);
+        splits = new SplitScenario(cluster, this::sendRandomRequest, requiresSplits);
     }
 
     /** Sends each message to {@code trace}, and returns the consumer of further lines. */

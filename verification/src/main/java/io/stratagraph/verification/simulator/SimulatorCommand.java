@@ -42,6 +42,9 @@ public final class SimulatorCommand implements Callable<Integer> {
             description = "Run expiry and `vertex drop` under wrong wall clocks, in place of the usual workload.")
     private boolean runsExpiry;
 
+    @Option(names = "--splits", description = "Split partitions in every seed, instead of five in eight.")
+    private boolean requiresSplits;
+
     @Option(names = "--trace", description = "Print every fault, message and log line, and the stack of a failure.")
     private boolean isTraced;
 
@@ -65,6 +68,10 @@ public final class SimulatorCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (runsExpiry && requiresSplits) {
+            System.err.println("--expiry and --splits exclude each other");
+            return 2;
+        }
         if (costOptions != null) {
             return costOptions.reportCosts(firstSeed);
         }
@@ -93,11 +100,13 @@ public final class SimulatorCommand implements Callable<Integer> {
             try {
                 Consumer<String> trace = isTraced ? System.out::println : null;
                 addResult(
-                        runsExpiry ? new ExpiryRun(seed, trace).run() : new SeedRun(seed, losesMajority, trace).run());
+                        runsExpiry
+                                ? new ExpiryRun(seed, trace).run()
+                                : new SeedRun(seed, losesMajority, requiresSplits, trace).run());
             } catch (AssertionError | RuntimeException | StackOverflowError e) {
                 failureCount.incrementAndGet();
                 System.out.println("FAILED --seed " + seed + (losesMajority ? " --lose-majority" : "")
-                        + (runsExpiry ? " --expiry" : "") + ": " + e);
+                        + (runsExpiry ? " --expiry" : "") + (requiresSplits ? " --splits" : "") + ": " + e);
                 if (isTraced) {
                     e.printStackTrace(System.out);
                 }

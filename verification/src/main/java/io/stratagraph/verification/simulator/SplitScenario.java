@@ -53,7 +53,7 @@ final class SplitScenario implements SimulatedNetwork.Interceptor {
     private int aimedFaultCount;
     private int aimedRequestCount;
 
-    SplitScenario(SimulatedCluster cluster, Runnable requestSender) {
+    SplitScenario(SimulatedCluster cluster, Runnable requestSender, boolean isRequired) {
         this.cluster = cluster;
         this.simulation = cluster.getSimulation();
         this.random = simulation.getRandom();
@@ -65,7 +65,7 @@ final class SplitScenario implements SimulatedNetwork.Interceptor {
                         .historyWindow()
                         .compareTo(PartitionOptions.DEFAULT.historyWindow())
                 < 0;
-        this.isEnabled = hasShortHistory || random.nextInt(4) == 0;
+        this.isEnabled = hasShortHistory || random.nextInt(4) == 0 || isRequired;
         this.isAutomatic = isEnabled && random.nextInt(4) == 0;
     }
 
