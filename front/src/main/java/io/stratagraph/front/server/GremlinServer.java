@@ -25,6 +25,7 @@ import io.stratagraph.front.server.access.ConnectionAuthenticator;
 import io.stratagraph.front.server.http.ConnectionRefusalHandler;
 import io.stratagraph.front.server.http.HttpHandler;
 import io.stratagraph.front.server.http.HttpRequestReader;
+import io.stratagraph.front.server.http.UnreadChanges;
 import io.stratagraph.front.server.lane.ClientConnection;
 import io.stratagraph.front.server.lane.ServerLane;
 import io.stratagraph.front.server.request.RequestTable;
@@ -62,6 +63,7 @@ public final class GremlinServer implements AutoCloseable {
     private final @Nullable Authenticator authenticator;
     private final BrowserGuard browserGuard;
     private final @Nullable CorsConfig corsConfig;
+    private final UnreadChanges unreadChanges = new UnreadChanges();
     private final Semaphore unauthenticatedBytes = new Semaphore(UnauthenticatedFrameLimiter.MAX_SHARED_BYTES);
     private final ServerChannel listener;
     private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
@@ -214,7 +216,9 @@ public final class GremlinServer implements AutoCloseable {
             } else {
                 ConnectionAuthenticator connectionAuthenticator = new ConnectionAuthenticator(channel, authenticator);
                 channel.pipeline().addLast(new HttpRequestReader(connectionAuthenticator, browserGuard, lane.memory()));
-                channel.pipeline().addLast(new HttpHandler(connection, connectionAuthenticator, unauthenticatedBytes));
+                channel.pipeline()
+                        .addLast(new HttpHandler(
+                                connection, connectionAuthenticator, unauthenticatedBytes, unreadChanges));
             }
             getNettyLoop(lane).register(channel);
             connections.add(channel);

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.verification.cluster.TestCluster;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.net.http.WebSocket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -216,6 +219,37 @@ class FrontMemoryTest {
         String script = "g.inject(1..1500).unfold().asString().concat('%s').order()".formatted("x".repeat(20_000));
         for (int count = 0; count < 8; count++) {
             sendWithoutReading(script, 1, 1, 700);
+        }
+    }
+
+    /** The responses are 6 MB each, and together exceed the memory pool. */
+    @Test
+    void readersThatDoNotReadTheirChangesBlockNoOtherReader() throws Exception {
+        cluster.applySchema("change_feed: {retention: 1h}");
+        try {
+            http.query("g.inject(1..3000).unfold().addV('note').property('body', '%s').count()"
+                    .formatted("x".repeat(2_000)));
+            for (int index = 0; index < 50; index++) {
+                Socket socket = new Socket();
+                connections.add(socket);
+                socket.setReceiveBufferSize(4_096);
+                socket.connect(new InetSocketAddress(
+                        cluster.getEndpoint(0).host(), cluster.getEndpoint(0).port()));
+                socket.getOutputStream()
+                        .write("GET /changes?cursor=earliest&labels=note HTTP/1.1\r\nHost: localhost\r\n\r\n"
+                                .getBytes(StandardCharsets.US_ASCII));
+                assertThat(socket.getInputStream().read()).isEqualTo('H');
+            }
+
+            HttpResponse<String> response = http.get("/changes?cursor=earliest&labels=note");
+            for (int attempt = 0; attempt < 10 && response.statusCode() == 503; attempt++) {
+                Thread.sleep(1_000);
+                response = http.get("/changes?cursor=earliest&labels=note");
+            }
+            assertThat(response.statusCode()).isEqualTo(200);
+            assertThat(response.body().length()).isGreaterThan(6_000_000);
+        } finally {
+            cluster.applySchema("indexes: []");
         }
     }
 

@@ -68,14 +68,19 @@ public final class HttpHandler extends ChannelInboundHandlerAdapter {
     private final ClientConnection connection;
     private final ConnectionAuthenticator authenticator;
     private final Semaphore unauthenticatedBytes;
+    private final UnreadChanges unreadChanges;
     /** The request being served, then the pipelined ones. Reading pauses while there are any of the latter. */
     private final Queue<ReceivedRequest> requests = new ArrayDeque<>();
 
     public HttpHandler(
-            ClientConnection connection, ConnectionAuthenticator authenticator, Semaphore unauthenticatedBytes) {
+            ClientConnection connection,
+            ConnectionAuthenticator authenticator,
+            Semaphore unauthenticatedBytes,
+            UnreadChanges unreadChanges) {
         this.connection = connection;
         this.authenticator = authenticator;
         this.unauthenticatedBytes = unauthenticatedBytes;
+        this.unreadChanges = unreadChanges;
     }
 
     @Override
@@ -138,6 +143,10 @@ public final class HttpHandler extends ChannelInboundHandlerAdapter {
             } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
                 sendFailure(ClientError.of(e));
             }
+        }
+
+        private boolean readsChanges() {
+            return path.equals(CHANGES_PATH) || path.equals(ADMIN_PREFIX + ChangesResponse.OPERATION);
         }
 
         private void routeRequest() {
@@ -211,12 +220,8 @@ public final class HttpHandler extends ChannelInboundHandlerAdapter {
                         "method " + request.method() + " is not supported; use GET"));
                 return;
             }
-            connection
-                    .getLane()
-                    .dispatcher()
-                    .runOperation(
-                            connection::setOperation,
-                            login.userName(),
+            runOperation(
+                            login,
                             Objects.requireNonNull(
                                     connection.getLane().adminOperations().get(ChangesResponse.OPERATION)),
                             new QueryStringDecoder(request.uri()).rawQuery().getBytes(StandardCharsets.ISO_8859_1))
@@ -262,14 +267,7 @@ public final class HttpHandler extends ChannelInboundHandlerAdapter {
                         "text/plain",
                         Unpooled.copiedBuffer(CommandLeases.issueLease(nowNanos), StandardCharsets.UTF_8)));
             } else {
-                connection
-                        .getLane()
-                        .dispatcher()
-                        .runOperation(
-                                connection::setOperation,
-                                login.userName(),
-                                operation,
-                                ByteBufUtil.getBytes(request.content()))
+                runOperation(login, operation, ByteBufUtil.getBytes(request.content()))
                         .whenComplete((result, failure) -> {
                             if (failure != null) {
                                 sendFailure(ClientError.of(failure));
@@ -281,6 +279,16 @@ public final class HttpHandler extends ChannelInboundHandlerAdapter {
                             }
                         });
             }
+        }
+
+        private CompletableFuture<byte[]> runOperation(Login login, AdminOperation operation, byte[] body) {
+            if (readsChanges()) {
+                unreadChanges.evictStalledReaders(connection);
+            }
+            return connection
+                    .getLane()
+                    .dispatcher()
+                    .runOperation(connection::setOperation, login.userName(), operation, body);
         }
 
         private void runQuery(Login login) {
@@ -435,7 +443,12 @@ public final class HttpHandler extends ChannelInboundHandlerAdapter {
                             || needsConnection
                             || connection.awaitsSessionClose());
             HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), keepAlive);
+            int byteCount = response.content().readableBytes();
             CompletableFuture<Void> written = connection.writeAndTrack(response);
+            if (readsChanges()) {
+                unreadChanges.addResponse(connection, byteCount);
+                written = written.thenRun(() -> unreadChanges.removeResponse(connection));
+            }
             if (keepAlive) {
                 written.thenRun(this::startNextExchange);
             } else {

@@ -18,6 +18,7 @@ import io.stratagraph.front.server.access.BrowserGuard;
 import io.stratagraph.front.server.access.ConnectionAuthenticator;
 import io.stratagraph.front.server.http.HttpHandler;
 import io.stratagraph.front.server.http.HttpRequestReader;
+import io.stratagraph.front.server.http.UnreadChanges;
 import io.stratagraph.front.server.lane.ClientConnection;
 import io.stratagraph.front.server.lane.RequestDispatcher;
 import io.stratagraph.front.server.lane.ServerLane;
@@ -83,7 +84,8 @@ final class SimulatedClient {
                         new HttpServerCodec(),
                         new HttpRequestReader(
                                 authenticator, new BrowserGuard(List.of(), List.of(), false), lane.memory()),
-                        new HttpHandler(connection, authenticator, new Semaphore(MAX_MESSAGE_BYTES)));
+                        new HttpHandler(
+                                connection, authenticator, new Semaphore(MAX_MESSAGE_BYTES), new UnreadChanges()));
 
         WebSocketClientProtocolConfig config = WebSocketClientProtocolConfig.newBuilder()
                 .webSocketUri("ws://localhost/gremlin")
