@@ -1,5 +1,6 @@
 package io.stratagraph.transaction.cache;
 
+import io.stratagraph.protocol.stream.StreamMethods;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.query.AdjacencyQuery;
@@ -40,12 +41,12 @@ final class CacheFiller {
     private static final int MAX_BUSY_FILL_COUNT = 256;
 
     private static final long MAX_QUEUE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-    private static final int MAX_BATCH_SIZE = 256;
+    private static final int MAX_BATCH_SIZE = 64;
     private static final int MAX_LIST_COUNT = 2 * LaneReader.MAX_LABEL_COUNT;
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    /** The fills of one read. A partition without a leader delays only its own. */
-    private record BatchKey(CacheUpdater updater, List<Fill.ListShape> lists) {}
+    /** What the fills of one read have in common. It spans partitions, since each of many has few fills at a time. */
+    private record BatchKey(NameTable names, StreamMethods.ListLayout layout, List<Fill.ListShape> lists) {}
 
     private final NodeRuntime runtime;
     private final ClusterView view;
@@ -71,8 +72,10 @@ final class CacheFiller {
         this.batcher = batcher;
     }
 
-    /** Adds the entries that {@code operation} needs at {@code vertex}, where its lookup had {@code outcome}. */
-    void requestFill(ReadOperation operation, ElementId vertex, Outcome outcome) {
+    /** Adds the entry that {@code miss} has lacked. */
+    void requestFill(MissQueue.Miss miss) {
+        ReadOperation operation = miss.operation();
+        ElementId vertex = miss.vertex();
         Subscription subscription = streams.subscribe(vertex.getSlot());
         CacheUpdater updater = subscription == null ? null : subscription.findUpdater();
         if (subscription == null
@@ -86,7 +89,7 @@ final class CacheFiller {
         if (operation instanceof ReadOperation.Adjacency read) {
             int target = ChangeEvents.getTarget(read.query().direction());
             List<Fill.ListShape> lists =
-                    planLists(updater, read.query(), updater.cache.table.findEntry(target, encodedId), outcome);
+                    planLists(updater, read.query(), updater.cache.table.findEntry(target, encodedId), miss.outcome());
             if (!lists.isEmpty() && !updater.cache.names.isFull()) {
                 beginFill(subscription, updater, vertex, target, lists);
             }
@@ -194,7 +197,7 @@ final class CacheFiller {
                 cancelFill(fill);
                 continue;
             }
-            BatchKey key = new BatchKey(fill.getUpdater(), fill.lists());
+            BatchKey key = new BatchKey(fill.getUpdater().cache.names, fill.getUpdater().layout, fill.lists());
             List<Fill> batch = batches.computeIfAbsent(key, _ -> new ArrayList<>());
             batch.add(fill);
             if (batch.size() == MAX_BATCH_SIZE) {

@@ -41,12 +41,13 @@ final class CachedRead implements Runnable, BatchLookup.MissListener {
         missedIndexes = null;
         hasWaited = indexes != null;
         int hitCount;
+        int startRejectedCount = query.lookup().rejectedCount;
         int startBytes = query.lookup().resultBytes;
         try {
             read.getContext().throwIfCancelled();
             hitCount = lookUpKeys(indexes);
             read.getContext().recordWork(hitCount + (query.lookup().resultBytes - startBytes) / BYTES_PER_WORK_UNIT);
-            lane.countKeys(hitCount, missedIndexes == null ? 0 : missedIndexes.size());
+            lane.countKeys(hitCount, query.lookup().rejectedCount - startRejectedCount, missedIndexes == null ? 0 : missedIndexes.size());
             if (missedIndexes != null) {
                 read.readFromStorage(missedIndexes.elements(), missedIndexes.size());
             }
@@ -105,7 +106,10 @@ final class CachedRead implements Runnable, BatchLookup.MissListener {
         missedIndexes.add(index);
         if (outcome == Outcome.ABSENT || outcome == Outcome.TOO_SHORT) {
             boolean isFull = partition != null && partition.table.isFull();
-            lane.missQueue.recordMiss(read.getOperation(), query.lookup().target, query.ids(), index, outcome, isFull);
+            ReplicatedFilter filter = query.lookup().filter;
+            MatchSet matches = partition == null || filter == null ? null : partition.findMatchSet(filter);
+            boolean isRare = matches != null && matches.servesSnapshot(query.timestamp());
+            lane.missQueue.recordMiss(read.getOperation(), query.lookup().target, query.ids(), index, outcome, isFull, isRare);
         }
     }
 }

@@ -22,7 +22,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the bases of entries of one partition with the ordinary reads of a snapshot. A base is empty if it is too large to cache. */
+/** Reads the bases of entries, in partitions with the names and layout of {@code updater}, with the ordinary reads of a snapshot. A base is empty if it is too large to cache. */
 record FillReader(Snapshot snapshot, CacheUpdater updater, CacheOptions options) {
     /** The estimate of a decoded record is at most about this many times its packed size. */
     private static final int MAX_DECODED_BYTES = 32 * CachedRow.MAX_BYTES;

@@ -1,5 +1,6 @@
 package io.stratagraph.transaction.cache;
 
+import io.stratagraph.runtime.cache.FrequencySketch;
 import io.micrometer.core.instrument.Gauge;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
@@ -29,6 +30,7 @@ public final class FrontCache implements AutoCloseable {
     final StreamClient streams;
     final CacheFiller filler;
     final FilterSelector filters;
+    final FrequencySketch missCounts;
     private final FilterLoader filterLoader;
     private final ClusterView view;
     private final List<LaneReader> readers = new CopyOnWriteArrayList<>();
@@ -46,6 +48,7 @@ public final class FrontCache implements AutoCloseable {
                 new StreamClient(runtime, view, options, metrics, () -> readers.forEach(LaneReader::signalProgress));
         ReadBatcher batcher = new ReadBatcher(runtime, view, readPolicy);
         this.filler = new CacheFiller(runtime, view, batcher, streams, options, metrics);
+        this.missCounts = MissQueue.createSketch(options);
         this.filters = new FilterSelector(options);
         this.filterLoader = new FilterLoader(runtime, view, batcher, streams, filters, options, metrics);
         this.filterTimer = loop.scheduleRepeating(FilterSelector.PERIOD_NANOS, filters::endPeriod);
@@ -91,7 +94,7 @@ public final class FrontCache implements AutoCloseable {
     /** Fills and merges wait for the streams to advance, which they do by themselves only while lanes read. */
     private void tick() {
         boolean hasUnmergedChanges = streams.tick();
-        readers.forEach(reader -> reader.missQueue.requestFills(filler));
+        readers.forEach(reader -> reader.missQueue.takeMisses().forEach(filler::requestFill));
         boolean hasWaitingFills = filler.tick();
         filterLoader.tick();
         if ((hasUnmergedChanges || hasWaitingFills)

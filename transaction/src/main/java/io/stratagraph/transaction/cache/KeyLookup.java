@@ -26,6 +26,8 @@ abstract sealed class KeyLookup implements Predicate<Change> permits RowLookup, 
     /** About the size that the results would have in a response. */
     int resultBytes;
 
+    int rejectedCount;
+
     final ByteWriter output;
     private final ResultColumn<?> results;
 
@@ -50,6 +52,7 @@ abstract sealed class KeyLookup implements Predicate<Change> permits RowLookup, 
 
     /** Sets the result at {@code index} to that of a vertex that does not match. */
     final void rejectVertex(int index) {
+        rejectedCount++;
         if (results instanceof VertexMatches matches) {
             matches.setMatch(index, false);
         } else {

@@ -51,13 +51,14 @@ final class LaneReader implements CachedReads {
     private int hitCount;
 
     private int missCount;
+    private int rejectedCount;
 
     LaneReader(FrontCache cache, EventLoop loop, ClusterView view) {
         this.cache = cache;
         this.loop = loop;
         this.view = view;
         this.sections = cache.streams.sections.addReader();
-        this.missQueue = new MissQueue(cache.options, loop.getNanos());
+        this.missQueue = new MissQueue(cache.missCounts, loop.getNanos());
     }
 
     @Override
@@ -88,12 +89,14 @@ final class LaneReader implements CachedReads {
         }
     }
 
-    void countKeys(int newHitCount, int newMissCount) {
+    /** {@code newHitCount} includes {@code newRejectedCount}, the keys that a replicated filter has rejected. */
+void countKeys(int newHitCount, int newRejectedCount, int newMissCount) {
         if (hitCount + missCount == 0 && newHitCount + newMissCount > 0) {
             loop.runBeforeFlush(this::publishCounts);
         }
         hitCount += newHitCount;
         missCount += newMissCount;
+        rejectedCount += newRejectedCount;
     }
 
     /** Resumes {@code read} once none of its partitions is closing. */
@@ -119,7 +122,7 @@ final class LaneReader implements CachedReads {
         NameTable names = cache.streams.getNames();
         if (read.getOperation() instanceof ReadOperation.Vertices rows) {
             List<PropertyFilter> tests = rows.query().filters();
-            sampleTests(tests, read.getIds().size());
+            sampleTests(tests, read);
             return new RowLookup(rows.query(), names, cache.filters.findFilter(tests), read.getResults(), resultBuffer);
         }
         return read.getOperation() instanceof ReadOperation.Adjacency lists
@@ -130,12 +133,21 @@ final class LaneReader implements CachedReads {
                 : null;
     }
 
-    private void sampleTests(List<PropertyFilter> tests, int keyCount) {
-        testedKeyCount += tests.isEmpty() ? 0 : keyCount;
+    private void sampleTests(List<PropertyFilter> tests, FrontierRead<?> read) {
+        testedKeyCount += tests.isEmpty() ? 0 : read.getIds().size();
         if (testedKeyCount >= cache.options.testsPerSample()) {
             testedKeyCount = 0;
-            cache.loop.execute(() -> cache.filters.addSample(tests));
+            read.thenAccept(results -> {
+                if (isSelective(results)) {
+                    cache.loop.execute(() -> cache.filters.addSample(tests));
+                }
+            });
         }
+    }
+
+    /** A filter would gain nothing for vertices that mostly pass, such as the candidates of a search. */
+    private static boolean isSelective(List<? extends @Nullable Object> results) {
+        return results.stream().filter(result -> result == null || result.equals(false)).count() * 2 >= results.size();
     }
 
     /** A write reads above the stable timestamp, which takes a sync of all partitions. For a few keys, that costs more than storage. */
@@ -164,9 +176,10 @@ final class LaneReader implements CachedReads {
     private void publishCounts() {
         cache.metrics.hits.increment(hitCount);
         cache.metrics.misses.increment(missCount);
-        missQueue.earnBudget(hitCount + missCount, loop.getNanos());
+        missQueue.recordLookups(hitCount - rejectedCount + missCount, loop.getNanos());
         hitCount = 0;
         missCount = 0;
+        rejectedCount = 0;
     }
 
     private void resumeReads() {

@@ -40,7 +40,12 @@ final class MatchSet {
 
     /** The partition must have closed {@code snapshotTimestamp} before the caller obtained this set. Thread-safe. */
     boolean excludesVertex(long idHash, long snapshotTimestamp) {
-        return timestamp <= snapshotTimestamp && (~words[getIndex(idHash)] & computeBits(idHash)) != 0;
+        return servesSnapshot(snapshotTimestamp) && (~words[getIndex(idHash)] & computeBits(idHash)) != 0;
+    }
+
+    /** Thread-safe. */
+    boolean servesSnapshot(long snapshotTimestamp) {
+        return timestamp <= snapshotTimestamp;
     }
 
     void addVertex(long idHash) {
