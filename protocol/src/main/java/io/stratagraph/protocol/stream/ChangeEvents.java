@@ -134,7 +134,7 @@ public final class ChangeEvents {
     }
 
     /** Returns null if {@code mutation} changes no row and no list. */
-    private static @Nullable ElementId findVertex(Mutation mutation) {
+    public static @Nullable ElementId findVertex(Mutation mutation) {
         return switch (mutation) {
             case Mutation.AddEdge add -> add.edge().key().getVertex(add.half());
             case Mutation.SetProperty write -> write.vertex();

@@ -39,6 +39,10 @@ public final class InterestSet {
         return (long) tag << Integer.SIZE | Integer.toUnsignedLong(label.hashCode() << 2 | 1);
     }
 
+    public static int getTag(long key) {
+        return (int) (key >>> Integer.SIZE);
+    }
+
     /** A shift uses the low six bits of its distance. */
     public static long computeBits(long key) {
         long mixed = (key ^ key >>> Integer.SIZE) * HASH_MULTIPLIER;
@@ -57,8 +61,12 @@ public final class InterestSet {
     }
 
     public boolean mayContain(long key) {
-        return key == KEY_FOR_ALL
-                || (~words[computeIndex((int) (key >>> Integer.SIZE), indexBits)] & computeBits(key)) == 0;
+        return key == KEY_FOR_ALL || (~words[computeIndex(getTag(key), indexBits)] & computeBits(key)) == 0;
+    }
+
+    public void addAllKeys() {
+        words = new long[] {-1};
+        indexBits = 0;
     }
 
     public long getByteCount() {

@@ -35,6 +35,7 @@ public final class StreamMethods {
      * @param isPipelined whether earlier calls are open, so that the events which they return need not be repeated
      * @param nameCount the size of the last {@link Events#names}
      * @param interest applies before the response is selected, unless the leader has applied that of a later request
+     * @param resumePoint is set if the partition may have a new leader
      */
     public record Cursor(
             int partition,
@@ -43,7 +44,20 @@ public final class StreamMethods {
             long position,
             boolean isPipelined,
             int nameCount,
-            @Nullable InterestUpdate interest) {}
+            @Nullable InterestUpdate interest,
+            @Nullable ResumePoint resumePoint) {}
+
+    /** Asks for {@link MissedWrites} if the stream restarts. The reader knows every write of interest through {@code closedTimestamp}. */
+    public record ResumePoint(long closedTimestamp, List<PropertyFilter> tests) {}
+
+    /**
+     * The writes that commit above a {@link ResumePoint}, and were locked before the new stream starts. That stream has every key, until
+     * the next {@link InterestUpdate}.
+     *
+     * @param tags the {@link InterestSet#computeTag} of each row and direction that they change, as fixed ints
+     * @param passingIdHashes includes each vertex that they let pass a test in a snapshot from {@code timestamp} on
+     */
+    public record MissedWrites(byte[] tags, long[] passingIdHashes, long timestamp) {}
 
     /**
      * Changes which events a reader receives.
@@ -67,13 +81,15 @@ public final class StreamMethods {
      * The events of interest from {@code startPosition} to the current {@code endPosition}.
      *
      * @param streamId names the leader's log and its state for this reader
-     * @param isRestart whether the cursor cannot be continued. The reader must then discard what it derived from the stream
+     * @param isRestart whether the cursor cannot be continued. The reader must then discard what it derived from the stream,
+     *     or what {@code missedWrites} may have changed
      * @param events encoded by {@link ChangeEvents}
      * @param closedTimestamp every write that commits at or below it, under any leader, was locked before {@code endPosition}
      * @param oldestLockTimestamp the lowest {@code minCommitTimestamp} of a write that holds locks, or {@link Long#MAX_VALUE}
      * @param newestLockTimestamp at least the highest one
      * @param names the partition's labels and keys that have a token, from 1; null if the reader has them
      * @param layout null unless {@code isRestart}
+     * @param missedWrites null unless {@code isRestart}, and the leader can serve the cursor's {@link ResumePoint}
      */
     public record Events(
             long streamId,
@@ -85,7 +101,8 @@ public final class StreamMethods {
             long oldestLockTimestamp,
             long newestLockTimestamp,
             @Nullable List<String> names,
-            @Nullable ListLayout layout)
+            @Nullable ListLayout layout,
+            @Nullable MissedWrites missedWrites)
             implements Result {}
 
     /**

@@ -381,6 +381,10 @@ public final class GraphStore implements AutoCloseable {
         return invalidExpiryTimes;
     }
 
+    public ChangedUnits getChangedUnits() {
+        return new ChangedUnits(store, layout);
+    }
+
     public SearchMatcher getSearchMatcher() {
         return searchMatcher;
     }

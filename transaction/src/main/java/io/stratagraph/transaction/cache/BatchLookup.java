@@ -130,20 +130,19 @@ final class BatchLookup {
                 || !query.ids.equalsEncoded(index, segment, PackedEntry.getIdOffset(entry))) {
             return Outcome.ABSENT;
         }
-        if (!CacheEntry.servesSnapshot(PackedEntry.getTimestamp(segment, entry), query.timestamp)) {
-            return Outcome.UNUSABLE;
-        }
         PackedEntry.recordHit(segment, entry);
         int start = PackedEntry.getValueOffset(segment, entry);
         int end = start + PackedEntry.getValueLength(segment, entry);
         lookup.recordHit(segment, start, end);
+        if (!CacheEntry.servesSnapshot(PackedEntry.getTimestamp(segment, entry), query.timestamp)) {
+            return Outcome.UNUSABLE;
+        }
         return lookup.evaluateValue(partition, segment, start, end, index);
     }
 
     private Outcome readOpenEntry(PartitionCache partition, OpenEntry entry, int index) {
         CacheEntry state = entry.state;
-        if (!CacheEntry.servesSnapshot(state.baseTimestamp(), query.timestamp)
-                || state.hasBlockingChange(query.timestamp, lookup)) {
+        if (state.hasBlockingChange(query.timestamp, lookup)) {
             return Outcome.UNUSABLE;
         }
         int credit = entry.credit;
@@ -152,6 +151,9 @@ final class BatchLookup {
         }
         byte[] newest = state.getValue(Long.MAX_VALUE);
         lookup.recordHit(newest, 0, newest.length);
+        if (!CacheEntry.servesSnapshot(state.baseTimestamp(), query.timestamp)) {
+            return Outcome.UNUSABLE;
+        }
         byte[] value = state.getValue(query.timestamp);
         return lookup.evaluateValue(partition, value, 0, value.length, index);
     }

@@ -1,6 +1,7 @@
 package io.stratagraph.transaction.cache;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.function.Predicate;
 
 /**
@@ -90,6 +91,15 @@ record CacheEntry(long baseTimestamp, byte[] base, Change[] changes, byte[][] va
             count += change.scope() == scope ? 1 : 0;
         }
         return count;
+    }
+
+    /** Returns the scope with the most changes. There must be a change. */
+    int findBusiestScope() {
+        return Arrays.stream(changes)
+                .map(Change::scope)
+                .distinct()
+                .max(Comparator.comparingInt(this::countChanges))
+                .orElseThrow();
     }
 
     CacheEntry withPendingChange(Change change) {

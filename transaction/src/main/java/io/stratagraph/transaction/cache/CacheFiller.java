@@ -1,6 +1,5 @@
 package io.stratagraph.transaction.cache;
 
-import io.stratagraph.protocol.stream.StreamMethods;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.query.AdjacencyQuery;
@@ -8,6 +7,7 @@ import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.stream.ChangeEvents;
+import io.stratagraph.protocol.stream.StreamMethods;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.work.RequestContext;

@@ -84,6 +84,25 @@ final class CacheUpdater {
         this.retention = Timestamps.fromNanos(options.retention().toNanos());
     }
 
+    StreamMethods.ResumePoint createResumePoint() {
+        return new StreamMethods.ResumePoint(cache.getClosedTimestamp(), cache.listTests());
+    }
+
+    /**
+     * Returns the updater of the same cache for another stream, which delivers neither the {@code missed} writes nor the outcomes of this
+     * one's. Nothing may use this updater afterwards.
+     */
+    CacheUpdater resumeStream(StreamMethods.ResumePoint point, StreamMethods.MissedWrites missed) {
+        table.removeOpenEntries();
+        for (ByteReader tags = new ByteReader(missed.tags()); tags.hasRemaining(); ) {
+            table.removeEntry(tags.readInt());
+        }
+        filters.resumeSets(point, missed);
+        CacheUpdater next = new CacheUpdater(cache, layout, options, batch);
+        next.declinedTags.addAll(declinedTags);
+        return next;
+    }
+
     int getNameCount() {
         return decoder.getPartitionNames().size();
     }
@@ -154,16 +173,15 @@ final class CacheUpdater {
             return;
         }
         if (base == null || base.length > getMaxBytes(entry)) {
-            declineEntry(entry, CacheEntry.ofValue(CacheEntry.DECLINED, Fields.EMPTY));
+            declineEntry(entry);
             return;
         }
-        putAndScheduleMerge(
-                entry,
-                entry.state.withBase(
-                        timestamp,
-                        base,
-                        change -> (change.isCommitted() && change.timestamp() <= timestamp) || isIgnored(base, change),
-                        options));
+        CacheEntry state = entry.state.withBase(
+                timestamp,
+                base,
+                change -> (change.isCommitted() && change.timestamp() <= timestamp) || isIgnored(base, change),
+                options);
+        putAndScheduleMerge(entry, state);
     }
 
     void cancelFill(OpenEntry entry) {
@@ -252,21 +270,28 @@ final class CacheUpdater {
         }
         CacheEntry state = entry.state;
         if (isRow && state.isReady() && --entry.credit <= 0) {
-            entry.credit = Credits.INITIAL;
-            declineEntry(entry, CacheEntry.ofValue(CacheEntry.DECLINED, Fields.EMPTY));
+            declineEntry(entry);
         } else if (!hasCredit) {
-            byte[] base = CachedLists.declineList(state.base(), change.scope());
-            declineEntry(
-                    entry,
-                    state.withBase(state.baseTimestamp(), base, other -> other.scope() == change.scope(), options));
+            putEntry(entry, declineList(entry, state, change.scope()));
         } else if (!state.isExcluded(change.scope()) && (value.isPacked || !isIgnored(state.base(), change))) {
             recordChange(entry, change);
         }
     }
 
-    /** Ends the changes of the row or list that {@code state} lacks. */
-    private void declineEntry(OpenEntry entry, CacheEntry state) {
-        putEntry(entry, state);
+    private void declineEntry(OpenEntry entry) {
+        entry.credit = Credits.INITIAL;
+        table.putEntry(entry, CacheEntry.ofValue(CacheEntry.DECLINED, Fields.EMPTY));
+        recordDecline(entry);
+    }
+
+    /** Returns {@code state} without the edges and changes of {@code label}, which the caller must put. */
+    private CacheEntry declineList(OpenEntry entry, CacheEntry state, int label) {
+        recordDecline(entry);
+        byte[] base = CachedLists.declineList(state.base(), label);
+        return state.withBase(state.baseTimestamp(), base, change -> change.scope() == label, options);
+    }
+
+    private void recordDecline(OpenEntry entry) {
         table.markTagChanged(entry.tag);
         declinedTags.add(new DeclinedTag(entry.tag, cache.getClosedTimestamp()));
     }
@@ -348,11 +373,16 @@ final class CacheUpdater {
         putEntry(entry, state);
     }
 
+    /** An entry with too many changes would soon be filled again if it were removed, so it declines their row or their busiest list. */
     private void putEntry(OpenEntry entry, CacheEntry state) {
-        if (state.changes().length > getMaxChangeCount(state) || state.base().length > getMaxBytes(entry)) {
+        if (state.base().length > getMaxBytes(entry)) {
             table.removeEntry(entry.tag);
-        } else {
+        } else if (state.changes().length <= getMaxChangeCount(state)) {
             table.putEntry(entry, state);
+        } else if (entry.target == ChangeEvents.ROW || !state.isReady()) {
+            declineEntry(entry);
+        } else {
+            putEntry(entry, declineList(entry, state, state.findBusiestScope()));
         }
     }
 }

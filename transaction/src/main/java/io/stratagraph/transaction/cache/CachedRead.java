@@ -47,7 +47,10 @@ final class CachedRead implements Runnable, BatchLookup.MissListener {
             read.getContext().throwIfCancelled();
             hitCount = lookUpKeys(indexes);
             read.getContext().recordWork(hitCount + (query.lookup().resultBytes - startBytes) / BYTES_PER_WORK_UNIT);
-            lane.countKeys(hitCount, query.lookup().rejectedCount - startRejectedCount, missedIndexes == null ? 0 : missedIndexes.size());
+            lane.countKeys(
+                    hitCount,
+                    query.lookup().rejectedCount - startRejectedCount,
+                    missedIndexes == null ? 0 : missedIndexes.size());
             if (missedIndexes != null) {
                 read.readFromStorage(missedIndexes.elements(), missedIndexes.size());
             }
@@ -109,7 +112,8 @@ final class CachedRead implements Runnable, BatchLookup.MissListener {
             ReplicatedFilter filter = query.lookup().filter;
             MatchSet matches = partition == null || filter == null ? null : partition.findMatchSet(filter);
             boolean isRare = matches != null && matches.servesSnapshot(query.timestamp());
-            lane.missQueue.recordMiss(read.getOperation(), query.lookup().target, query.ids(), index, outcome, isFull, isRare);
+            lane.missQueue.recordMiss(
+                    read.getOperation(), query.lookup().target, query.ids(), index, outcome, isFull, isRare);
         }
     }
 }

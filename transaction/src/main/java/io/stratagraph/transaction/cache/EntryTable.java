@@ -152,6 +152,14 @@ final class EntryTable {
         markTagChanged(tag);
     }
 
+    void removeOpenEntries() {
+        for (OpenEntry entry : openEntries) {
+            if (entry != null) {
+                removeEntry(entry.tag);
+            }
+        }
+    }
+
     /** Rewrites the oldest segment, so that the replaced and removed entries in it leave memory. */
     void compactOldestSegment() {
         if (log.getSegmentCount() > 0) {

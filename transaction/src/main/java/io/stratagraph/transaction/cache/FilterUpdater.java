@@ -2,6 +2,7 @@ package io.stratagraph.transaction.cache;
 
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.protocol.stream.ChangeEvents;
+import io.stratagraph.protocol.stream.StreamMethods;
 import java.util.Arrays;
 import java.util.function.Predicate;
 
@@ -40,6 +41,17 @@ final class FilterUpdater {
             }
         }
         cache.table.setReservedBytes(countBytes());
+    }
+
+    /** Keeps only the sets that are complete with {@code missed}. */
+    void resumeSets(StreamMethods.ResumePoint point, StreamMethods.MissedWrites missed) {
+        cache.setMatchSets(Arrays.stream(cache.getMatchSets())
+                .filter(set -> set.isScanned() && point.tests().contains(set.filter.test))
+                .toArray(MatchSet[]::new));
+        for (MatchSet set : cache.getMatchSets()) {
+            Arrays.stream(missed.passingIdHashes()).forEach(set::addVertex);
+            set.raiseTimestamp(missed.timestamp());
+        }
     }
 
     boolean isOverloaded(MatchSet set) {

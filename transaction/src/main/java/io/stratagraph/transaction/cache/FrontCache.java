@@ -1,6 +1,5 @@
 package io.stratagraph.transaction.cache;
 
-import io.stratagraph.runtime.cache.FrequencySketch;
 import io.micrometer.core.instrument.Gauge;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
@@ -10,6 +9,7 @@ import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
+import io.stratagraph.runtime.cache.FrequencySketch;
 import io.stratagraph.transaction.read.CachedReads;
 import io.stratagraph.transaction.read.ReadBatcher;
 import java.util.List;

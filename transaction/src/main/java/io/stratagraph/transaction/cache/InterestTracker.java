@@ -5,7 +5,6 @@ import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.protocol.stream.InterestSet;
 import io.stratagraph.protocol.stream.StreamMethods;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -68,8 +67,7 @@ final class InterestTracker {
         sentTags = table.takeChangedTags();
         sentSweepIndex = sweepIndex;
         sweepIndex = Math.min(sweepIndex + MAX_SWEPT_WORD_COUNT, 1 << indexBits);
-        sentTests =
-                Arrays.stream(cache.getMatchSets()).map(set -> set.filter.test).toList();
+        sentTests = cache.listTests();
         sentCount++;
         isUpdateRequested = false;
         return new StreamMethods.InterestUpdate(indexBits, encodeWords(sentTags), sentTests);

@@ -90,7 +90,7 @@ final class LaneReader implements CachedReads {
     }
 
     /** {@code newHitCount} includes {@code newRejectedCount}, the keys that a replicated filter has rejected. */
-void countKeys(int newHitCount, int newRejectedCount, int newMissCount) {
+    void countKeys(int newHitCount, int newRejectedCount, int newMissCount) {
         if (hitCount + missCount == 0 && newHitCount + newMissCount > 0) {
             loop.runBeforeFlush(this::publishCounts);
         }
@@ -147,7 +147,10 @@ void countKeys(int newHitCount, int newRejectedCount, int newMissCount) {
 
     /** A filter would gain nothing for vertices that mostly pass, such as the candidates of a search. */
     private static boolean isSelective(List<? extends @Nullable Object> results) {
-        return results.stream().filter(result -> result == null || result.equals(false)).count() * 2 >= results.size();
+        long failedCount = results.stream()
+                .filter(result -> result == null || result.equals(false))
+                .count();
+        return 2 * failedCount >= results.size();
     }
 
     /** A write reads above the stable timestamp, which takes a sync of all partitions. For a few keys, that costs more than storage. */

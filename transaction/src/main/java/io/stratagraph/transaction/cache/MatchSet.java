@@ -68,6 +68,12 @@ final class MatchSet {
         }
     }
 
+    /** Ends the service of the snapshots below {@code newTimestamp}. */
+    @SuppressWarnings("NonAtomicVolatileUpdate") // One loop writes.
+    void raiseTimestamp(long newTimestamp) {
+        timestamp = Math.max(timestamp, newTimestamp);
+    }
+
     boolean isScanned() {
         return collectedHashes == null;
     }

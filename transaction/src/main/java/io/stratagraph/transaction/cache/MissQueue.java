@@ -81,8 +81,9 @@ final class MissQueue {
             boolean isRare) {
         absentCount++;
         int cost = isCacheFull ? EVICTING_FILL_COST : FILL_COST;
-        boolean isEarned = missCounts.incrementCount(ids.getHash(index) + target) >= getRequiredMissCount(isCacheFull, isRare)
-                && budget >= cost;
+        boolean isEarned =
+                missCounts.incrementCount(ids.getHash(index) + target) >= getRequiredMissCount(isCacheFull, isRare)
+                        && budget >= cost;
         if ((isEarned || (spareCount > 0 && !isCacheFull))
                 && misses.offer(new Miss(operation, ids.get(index), outcome))) {
             budget -= isEarned ? cost : 0;

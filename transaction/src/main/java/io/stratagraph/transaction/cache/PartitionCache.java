@@ -1,10 +1,13 @@
 package io.stratagraph.transaction.cache;
 
+import io.stratagraph.model.query.PropertyFilter;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The entries that derive from one uninterrupted change stream: all that the lanes share. Thread-safe; only the cache's loop writes.
- * A new leader, epoch or gap replaces the whole object, so one that a lane still holds stays right for its closed timestamp.
+ * The entries of one partition that derive from change streams without a gap: all that the lanes share. Thread-safe; only the cache's loop writes.
+ * A new epoch or a gap replaces the whole object, so one that a lane still holds stays right for its closed timestamp.
  */
 final class PartitionCache {
     static final int NO_RANK = 0;
@@ -74,6 +77,10 @@ final class PartitionCache {
     /** The caller must not modify the array. */
     MatchSet[] getMatchSets() {
         return matchSets;
+    }
+
+    List<PropertyFilter> listTests() {
+        return Arrays.stream(matchSets).map(set -> set.filter.test).toList();
     }
 
     void setMatchSets(MatchSet[] newSets) {

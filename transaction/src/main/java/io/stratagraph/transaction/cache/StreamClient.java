@@ -228,7 +228,7 @@ final class StreamClient {
             member.isQueued = false;
             member.requestedTimestamp = timestamp;
             member.lastSendNanos = loop.getNanos();
-            calls.add(member.beginCall(timestamp));
+            calls.add(member.beginCall(timestamp, nodeName));
             cursors.add(calls.getLast().cursor());
         }
         metrics.syncs.increment();
@@ -267,6 +267,7 @@ final class StreamClient {
             case StreamMethods.Events events -> {
                 subscription.acceptEvents(call, events);
                 subscription.lastSuccessNanos = loop.getNanos();
+                subscription.leaderName = nodeName;
                 router.reportSuccess(subscription.partition, nodeName);
                 metrics.streamBytes.increment(events.events().length);
                 CacheUpdater updater = subscription.findUpdater();

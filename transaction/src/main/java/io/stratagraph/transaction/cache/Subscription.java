@@ -8,11 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The position of a front server in the change stream of one partition, within one recovery epoch. Performs no I/O. */
 final class Subscription {
-    /** One partition's share of a sync. {@code tracker} is null unless {@code cursor} has an update from it. */
+    /** One partition's share of a sync, which began under {@code updater}. */
     record Call(
             StreamMethods.Cursor cursor,
             long timestamp,
-            @Nullable InterestTracker tracker) {}
+            @Nullable CacheUpdater updater) {}
 
     final int partition;
     final SlotRange slots;
@@ -40,6 +40,10 @@ final class Subscription {
     long lastSuccessNanos;
     boolean isQueued;
     boolean isFailing;
+
+    /** The node of the last successful call. */
+    @Nullable
+    String leaderName;
 
     Subscription(int partition, SlotRange slots, Function<StreamMethods.ListLayout, CacheUpdater> updaterFactory) {
         this.partition = partition;
@@ -71,16 +75,20 @@ final class Subscription {
     }
 
     /** Starts a call, which {@link #acceptEvents} or {@link #failCall} ends. */
-    Call beginCall(long timestamp) {
+    Call beginCall(long timestamp, String nodeName) {
         boolean isPipelined = openCallCount++ > 0 && !hasLostEvents;
         hasLostEvents = false;
-        int nameCount = updater == null ? 0 : updater.getNameCount();
-        InterestTracker tracker = updater == null ? null : updater.interest;
-        StreamMethods.InterestUpdate update = tracker == null ? null : tracker.beginUpdate();
-        return new Call(
-                new StreamMethods.Cursor(partition, slots, streamId, position, isPipelined, nameCount, update),
-                timestamp,
-                update == null ? null : tracker);
+        boolean mayRestart = isFailing || !nodeName.equals(leaderName);
+        StreamMethods.Cursor cursor = new StreamMethods.Cursor(
+                partition,
+                slots,
+                streamId,
+                position,
+                isPipelined,
+                updater == null ? 0 : updater.getNameCount(),
+                updater == null ? null : updater.interest.beginUpdate(),
+                updater == null || !mayRestart ? null : updater.createResumePoint());
+        return new Call(cursor, timestamp, updater);
     }
 
     /** Responses may arrive in any order. */
@@ -88,8 +96,7 @@ final class Subscription {
         if (response.isRestart()
                 && call.cursor.streamId() == streamId
                 && (streamId != response.streamId() || position < response.startPosition())) {
-            discardCache();
-            updater = updaterFactory.apply(Objects.requireNonNull(response.layout()));
+            updater = replaceUpdater(call, response);
             streamId = response.streamId();
             position = response.startPosition();
         }
@@ -120,9 +127,20 @@ final class Subscription {
 
     private void endCall(Call call, boolean isApplied) {
         openCallCount--;
-        if (call.tracker != null) {
-            call.tracker.finishUpdate(isApplied);
+        if (call.updater != null && call.cursor.interest() != null) {
+            call.updater.interest.finishUpdate(isApplied);
         }
+    }
+
+    /** Returns the updater for the stream that {@code response} starts, with the old entries if the leader has told which are stale. */
+    private CacheUpdater replaceUpdater(Call call, StreamMethods.Events response) {
+        StreamMethods.ListLayout layout = Objects.requireNonNull(response.layout());
+        StreamMethods.MissedWrites missed = response.missedWrites();
+        if (missed != null && updater != null && updater.equals(call.updater) && updater.layout.equals(layout)) {
+            return updater.resumeStream(Objects.requireNonNull(call.cursor.resumePoint()), missed);
+        }
+        discardCache();
+        return updaterFactory.apply(layout);
     }
 
     void discardCache() {

@@ -92,7 +92,8 @@ final class CacheFixture {
             encoder.writeChange(events, mutation, true);
         }
         writer.endEvent(type);
-        updater.applyEvents(new StreamMethods.Events(1, false, 0, 1, events.toByteArray(), 0, 0, 0, null, null), 0);
+        updater.applyEvents(
+                new StreamMethods.Events(1, false, 0, 1, events.toByteArray(), 0, 0, 0, null, null, null), 0);
     }
 
     void close(long timestamp) {

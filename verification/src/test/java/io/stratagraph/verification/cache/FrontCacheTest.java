@@ -48,6 +48,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -346,6 +347,63 @@ class FrontCacheTest {
         assertThat(simulation.await(value)).isEqualTo(1L);
     }
 
+    /** The new leader has applied the writes before the cache reaches it, so no stream delivers them. */
+    @Test
+    void keepsItsFiltersAndUnchangedEntriesUnderANewLeader() {
+        startCluster();
+        List<ElementId> ids = addVerticesAndLoadFilter(7L);
+        warmUp(readValue(vertex));
+        warmUp(readValue(ids.get(0)));
+        double scannedCount = getCount("scanned.vertices");
+        double restartCount = getCount("restarts");
+
+        Cancellable loss = simulation.getNetwork().addInterceptor(FrontCacheTest::isSync);
+        findLeader(0).getMachine().crash();
+        setValue(ids.get(0), 1L);
+        setValue(ids.get(1), 7L);
+        setValue(ids.get(2), 2L);
+        simulation.runFor(Duration.ofMillis(100));
+        loss.cancel();
+        simulation.runFor(Duration.ofSeconds(2));
+        renewLease();
+
+        assertThat(readFromCache(readValue(vertex))).isEqualTo(0L);
+        assertThat(read(readValue(ids.get(0)))).isEqualTo(1L);
+        assertThat(read(listMatches(ids.subList(1, ids.size()), 7L))).isEqualTo(List.of(ids.get(1)));
+        assertThat(keyReadCount).isEqualTo(1);
+        assertThat(List.of(getCount("scanned.vertices"), getCount("restarts")))
+                .containsExactly(scannedCount, restartCount);
+    }
+
+    /** A leader selects a passing value for all readers when it is locked, so it needs the tests from the start of the resumed stream. */
+    @Test
+    void addsAVertexToAKeptFilterBeforeTheNewLeaderHasAnInterestUpdate() {
+        startCluster();
+        List<ElementId> ids = addVerticesAndLoadFilter(7L);
+        List<Long> streamIds = new ArrayList<>();
+        Cancellable loss = simulation.getNetwork().addInterceptor(message -> {
+            listCursors(message).stream()
+                    .filter(cursor -> cursor.partition() == 0)
+                    .forEach(cursor -> streamIds.add(cursor.streamId()));
+            return isSync(message)
+                    && message.isRequest()
+                    && Set.copyOf(streamIds).size() > 1;
+        });
+        renewLease();
+
+        findLeader(0).getMachine().crash();
+        setValue(ids.get(0), 1L);
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(Set.copyOf(streamIds)).hasSize(2);
+        setValue(ids.get(1), 7L);
+        loss.cancel();
+        simulation.runFor(Duration.ofSeconds(2));
+        renewLease();
+
+        assertThat(read(listMatches(ids, 7L))).isEqualTo(List.of(ids.get(1)));
+        assertThat(keyReadCount).isLessThanOrEqualTo(2);
+    }
+
     @Test
     void followsNoStreamBeforeTheUpgradeIsFinalized() {
         cluster.getNodes().forEach(node -> node.installRelease(new VersionRange(3, 3)));
@@ -388,6 +446,20 @@ class FrontCacheTest {
         write(transaction -> transaction.addVertex(
                 new VertexRecord(id, "account", Map.of(KEY, List.of(PropertyValue.of(0L)))), false));
         return id;
+    }
+
+    /** Returns new vertices of partition 0, which the replicated filter for {@code value} rejects. */
+    private List<ElementId> addVerticesAndLoadFilter(Object value) {
+        List<ElementId> ids = LongStream.range(0, 40)
+                .mapToObj(ElementId::of)
+                .filter(id -> cluster.getInitialSlots().getPartition(id.getSlot()) == 0)
+                .toList();
+        ids.forEach(id -> write(transaction -> transaction.addVertex(
+                new VertexRecord(id, "account", Map.of(KEY, List.of(PropertyValue.of(0L)))), false)));
+        for (int count = 0; count < 10; count++) {
+            warmUp(listMatches(List.of(vertex, remote), value));
+        }
+        return ids;
     }
 
     private void addEdges(String label, int count) {
@@ -498,6 +570,14 @@ class FrontCacheTest {
                 .value();
     }
 
+    private double getCount(String name) {
+        return reader.runtime()
+                .getMeterRegistry()
+                .get("stratagraph.front.cache." + name)
+                .counter()
+                .count();
+    }
+
     private ClusterNode findLeader(int partition) {
         return cluster.getNode(reader.view().getRouter().getLeader(partition));
     }
@@ -510,6 +590,14 @@ class FrontCacheTest {
                 .map(body -> body instanceof MetadataProtocol.StableRequest stable ? stable.request() : body)
                 .mapToLong(request -> ((MetadataProtocol.TimestampRequest) request).floor())
                 .sum();
+    }
+
+    private static List<StreamMethods.Cursor> listCursors(SimulatedMessage message) {
+        return isSync(message) && message.isRequest()
+                ? ((StreamMethods.SyncRequest)
+                                message.decodeRequest(StreamMethods.SYNC).orElseThrow())
+                        .cursors()
+                : List.of();
     }
 
     private static boolean isSync(SimulatedMessage message) {

@@ -59,6 +59,7 @@ public final class ChangeStream {
         ByteWriter events = new ByteWriter(Math.clamp(endPosition - startPosition, 0, MAX_INITIAL_RESPONSE_BYTES));
         stream.log.selectEvents(
                 startPosition, reader.interest, new ChangeEvents.Writer(events, startPosition, closedTimestamp));
+        StreamMethods.ResumePoint resumePoint = cursor.resumePoint();
         return new StreamMethods.Events(
                 reader.streamId,
                 isRestart,
@@ -69,7 +70,12 @@ public final class ChangeStream {
                 term.locks.getOldestWriteTimestamp(),
                 term.locks.getNewestTimestamp(),
                 isRestart || names.getSize() != cursor.nameCount() ? names.listNames() : null,
-                isRestart ? currentLayout : null);
+                isRestart ? currentLayout : null,
+                isRestart
+                                && resumePoint != null
+                                && stream.readers.tryResetInterest(reader, request, resumePoint.tests())
+                        ? new MissedWriteFinder(term, resumePoint).findMissedWrites()
+                        : null);
     }
 
     void onLocked(PreparedTransaction transaction) {

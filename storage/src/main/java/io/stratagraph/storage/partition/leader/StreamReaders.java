@@ -77,6 +77,22 @@ final class StreamReaders {
         return reader;
     }
 
+    /**
+     * Gives {@code reader} every key, since it may have added some under another leader, and {@code keptTests}, whose passing values are
+     * marked when they are locked. Returns false if a later request has an update.
+     */
+    boolean tryResetInterest(Reader reader, StreamMethods.SyncRequest request, List<PropertyFilter> keptTests) {
+        if (request.sequenceNumber() < reader.lastUpdateNumber) {
+            return false;
+        }
+        reader.lastUpdateNumber = request.sequenceNumber();
+        interestBytes -= reader.interest.getByteCount();
+        reader.interest.addAllKeys();
+        interestBytes += reader.interest.getByteCount();
+        setTests(reader, keptTests);
+        return true;
+    }
+
     void removeReadersSilentSince(long nanos) {
         while (!readers.isEmpty() && readers.get(readers.firstLongKey()).lastSyncNanos - nanos < 0) {
             removeOldestReader();
@@ -85,6 +101,10 @@ final class StreamReaders {
 
     /** Returns whether {@code mutation} writes a value that passes a test of a reader. */
     boolean passesTest(Mutation mutation) {
+        return passesTest(mutation, tests);
+    }
+
+    static boolean passesTest(Mutation mutation, List<PropertyFilter> tests) {
         for (PropertyFilter test : tests) {
             if ((mutation instanceof Mutation.CreateVertex create && test.test(create.vertex()))
                     || (mutation instanceof Mutation.SetProperty write
@@ -100,8 +120,12 @@ final class StreamReaders {
         long otherBytes = interestBytes - reader.interest.getByteCount();
         reader.interest.applyUpdate(update, MAX_INTEREST_BYTES - otherBytes);
         interestBytes = otherBytes + reader.interest.getByteCount();
-        if (!update.tests().equals(reader.tests)) {
-            reader.tests = update.tests();
+        setTests(reader, update.tests());
+    }
+
+    private void setTests(Reader reader, List<PropertyFilter> readerTests) {
+        if (!readerTests.equals(reader.tests)) {
+            reader.tests = readerTests;
             collectTests();
         }
     }

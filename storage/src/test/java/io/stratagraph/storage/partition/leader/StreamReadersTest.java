@@ -45,6 +45,21 @@ class StreamReadersTest {
     }
 
     @Test
+    void resetsTheInterestOfAResumingReaderUnlessALaterRequestHasUpdatedIt() {
+        sync(READER_ID, 3, reader.streamId, createUpdate(0, 0));
+
+        assertThat(readers.tryResetInterest(
+                        reader, new StreamMethods.SyncRequest(READER_ID, 2, 0, 0, List.of()), List.of()))
+                .isFalse();
+        assertThat(readers.tryResetInterest(
+                        reader, new StreamMethods.SyncRequest(READER_ID, 5, 0, 0, List.of()), List.of()))
+                .isTrue();
+        sync(READER_ID, 4, reader.streamId, createUpdate(0, 0));
+
+        assertThat(reader.interest.mayContain(KEY)).isTrue();
+    }
+
+    @Test
     void givesAForgottenReaderANewStreamWithoutItsOldUpdates() {
         readers.removeReadersSilentSince(1);
         assertThat(readers.isEmpty()).isTrue();
@@ -88,7 +103,7 @@ class StreamReadersTest {
 
     private static StreamMethods.Cursor createCursor(
             long streamId, boolean isPipelined, StreamMethods.InterestUpdate update) {
-        return new StreamMethods.Cursor(0, SlotRange.ALL, streamId, 0, isPipelined, 0, update);
+        return new StreamMethods.Cursor(0, SlotRange.ALL, streamId, 0, isPipelined, 0, update, null);
     }
 
     private static StreamMethods.InterestUpdate createUpdate(int indexBits, long firstWord) {
