@@ -81,6 +81,7 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [front-cache](decisions/front-cache.md) | A coherent cache on front servers, updated in place from a change stream |
 | [front-cache-table](decisions/front-cache-table.md) | Why the first front cache was slower than none, and its lock-free table |
 | [replicated-filter](decisions/replicated-filter.md) | Bloom filters of the vertices that pass a rare test |
+| [interest-sets](decisions/interest-sets.md) | The keys that a front server follows and admits, and those that it keeps under a new leader |
 | [neighbor-filters](decisions/neighbor-filters.md) | Filters of the neighbors in long lists, for `mergeE` |
 
 ## Indexes

@@ -24,7 +24,7 @@ about 400,000 vertices in its first minute, for `flagged` and for the bounds of 
 
 ## Limits
 
-- A new leader or a gap in the stream discards a partition's sets, and each front server scans for itself. By calculation, 40 front servers at 590,000 operations/s load a graph of 200 million edges in about
+- A gap in the stream discards a partition's sets ([a new leader](interest-sets.md) no longer does), and each front server scans for itself. By calculation, 40 front servers at 590,000 operations/s load a graph of 200 million edges in about
   a minute, and one of 15 billion in over an hour. Sharing a scan through the leader was not built.
 - The tests with which a search verifies its candidates are sampled too, although nearly all pass. Such a filter costs a scan, and rejects nothing.
 
