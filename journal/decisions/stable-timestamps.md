@@ -30,7 +30,7 @@ Transactions are still ordered by their timestamps. The order agrees with real t
 | A write without an effect, or with a final error, waits likewise for its snapshot | A client is told that a value is taken, and then does not find its owner |
 | Each grant has a higher stable timestamp than the last. A new leader starts at its first fresh one | A commit in the gap of the stable timestamp stays invisible |
 | A grant that carries a map has no lag | A read uses an index or an epoch with a snapshot from before it |
-| `g.tx()`, backups, exports and the feed raise the stable timestamp to their snapshot | A later read sees less than they did |
+| Backups and exports raise the stable timestamp to their snapshot; `g.tx()` and the feed read at the stable one | A later read sees less than they did |
 
 No clock decides an answer. The lag is a distance between timestamps, and any value is right. The method of release 0.3.0 means a lag of 0, and the other needs feature version 4.
 
@@ -61,7 +61,8 @@ Reads could do the same with a predicted stable timestamp. I did not build that:
 
 - A write needs the metadata partition after its votes too. If that has no leader until the deadline, a write that has committed fails as `UNKNOWN_OUTCOME:`.
 - A write without an effect takes as long as a commit on a busy lane.
-- One write on an otherwise idle lane ends the lag for the whole cluster, until it has built up again. So does each `g.tx()`, each page of the feed and each removal by expiry. Reads then wait as they did before, and lose nothing else.
+- One write on an otherwise idle lane ends the lag for the whole cluster, until it has built up again. Reads then wait as they did before, and lose nothing else.
+  At first each `g.tx()`, each page of the feed and each removal by expiry did the same, so one reader of the feed cancelled the gain. They now use the stable timestamp (`StableTimestampTest`).
 - A write whose client got no answer can stay invisible for up to 100 ms.
 
 ## Wrong guesses
