@@ -1,8 +1,11 @@
 package io.stratagraph.protocol.admin;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.stratagraph.model.SlotRange;
 import io.stratagraph.model.VersionRange;
 import io.stratagraph.protocol.cluster.ShardPlacement;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,5 +61,11 @@ public record StatusReport(
             @Nullable String leader,
             List<String> replicas,
             List<String> activeReplicas,
-            List<String> retiring) {}
+            List<String> retiring) {
+        /** Throws for the metadata partition. */
+        @JsonIgnore
+        public SlotRange getSlots() {
+            return new SlotRange(Objects.requireNonNull(firstSlot), Objects.requireNonNull(lastSlot) + 1);
+        }
+    }
 }

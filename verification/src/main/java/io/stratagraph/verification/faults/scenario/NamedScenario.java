@@ -24,6 +24,7 @@ public enum NamedScenario {
     SLOW_REBUILD,
     OPERATIONS,
     INDEX_GROWTH,
+    SPLITS,
     EMPTY_MAJORITY,
     OLD_MAJORITY,
     DEAD_MAJORITY,
@@ -108,6 +109,7 @@ public enum NamedScenario {
                         (_, _) -> operator.addUniqueIndex(),
                         (_, _) -> operator.restartAllNodes());
             case INDEX_GROWTH -> List.of((_, _) -> operator.addIndexNodes());
+            case SPLITS -> SplitFailures.createAll(cluster, log, random);
             case EMPTY_MAJORITY -> MajorityLoss.createSteps(cluster, log, random, MajorityLoss.Mode.EMPTY_DISKS);
             case OLD_MAJORITY -> MajorityLoss.createSteps(cluster, log, random, MajorityLoss.Mode.OLD_DISKS);
             case DEAD_MAJORITY -> MajorityLoss.createSteps(cluster, log, random, MajorityLoss.Mode.DECOMMISSION);

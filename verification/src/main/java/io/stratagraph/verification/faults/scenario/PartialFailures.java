@@ -1,6 +1,5 @@
 package io.stratagraph.verification.faults.scenario;
 
-import io.stratagraph.model.Slots;
 import io.stratagraph.protocol.admin.Json;
 import io.stratagraph.protocol.admin.StatusReport;
 import io.stratagraph.protocol.cluster.NodeRole;
@@ -147,10 +146,11 @@ final class PartialFailures {
                 .filter(candidates -> candidates.size() == 2)
                 .findFirst()
                 .orElseThrow();
-        List<Integer> lostIds = before.partitions().stream()
+        List<StatusReport.Partition> lost = before.partitions().stream()
                 .filter(partition -> partition.replicas().containsAll(names))
-                .map(StatusReport.Partition::id)
                 .toList();
+        List<Integer> lostIds =
+                lost.stream().map(StatusReport.Partition::id).sorted().toList();
         String fault = "partitions %s without a majority".formatted(lostIds);
         try (Probe probe = clients.startProbe()) {
             Thread.sleep(LatencyWindows.BASELINE);
@@ -160,8 +160,8 @@ final class PartialFailures {
                     () -> cluster.killNodes(names),
                     () -> requireNotice(fault, fetchStatus(cluster.getNames(NodeRole.FRONT)), "partitions=" + lostIds),
                     sample -> sample.requestClass() != RequestClass.SEARCH
-                            && !lostIds.contains(Slots.getPartition(
-                                    probe.getSlot(sample), before.partitions().size())));
+                            && lost.stream()
+                                    .noneMatch(partition -> partition.getSlots().containsSlot(probe.getSlot(sample))));
         } finally {
             cluster.launchNodes(names);
         }
