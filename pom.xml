@@ -29,6 +29,7 @@
     <module>client</module>
     <module>cli</module>
     <module>bench</module>
+    <module>kafka</module>
     <module>distribution</module>
     <module>verification</module>
   </modules>

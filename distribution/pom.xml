@@ -20,6 +20,11 @@
       <artifactId>stratagraph-bench</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.stratagraph</groupId>
+      <artifactId>stratagraph-kafka</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 
   <build>

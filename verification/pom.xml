@@ -67,6 +67,12 @@
       </exclusions>
     </dependency>
     <dependency>
+      <groupId>io.stratagraph</groupId>
+      <artifactId>stratagraph-kafka</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.junit-pioneer</groupId>
       <artifactId>junit-pioneer</artifactId>
       <scope>test</scope>

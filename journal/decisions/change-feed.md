@@ -56,6 +56,21 @@ later commits are then above the cursor, so there is no gap. A repair discards t
 - **Not solved:** a lost majority that takes only single-partition commits, and no lease, is invisible to recovery and to the cursor. A log entry for every pull would show it, at a
   replication round per page and partition.
 
+## Readers that do not read
+
+A response of up to 6 MB stays in the memory pool until its client reads it. The pool evicts only in favor of a smaller consumer, and a request that builds a response reserves more than a
+finished one holds, so enough stalled readers refused every other. `UnreadChanges` closes the connections of the oldest responses, after 2 s and only while they exceed a quarter of the pool.
+
+## Kafka
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| Client | `GET /changes` with the JDK's HTTP client, so the connector is one jar for Java 17 | The `client` module, which needs Java 25 and its dependencies in each worker |
+| Record | One per transaction, in partition 0, with the cursor as key and offset | One per change, keyed by its element: it spreads over partitions, but loses atomicity and the commit order, and needs an offset inside a transaction |
+| Offset of an idle feed | Not stored | Heartbeat records, which need a second topic or a filter in each consumer |
+
+`KafkaConnectorTest` runs the manual's settings in a real broker and worker with exactly-once delivery, and kills the worker and a front server. The connector's throughput is not measured.
+
 ## Checks
 
 Eight of the model's nine broken variants are deliberate bugs, with three more for expiry and epochs. The ninth, a sealed partition that omits its successors, needs splits.

@@ -38,6 +38,16 @@
       <outputDirectory>lib</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
       <scope>runtime</scope>
+      <excludes>
+        <exclude>io.stratagraph:stratagraph-kafka</exclude>
+      </excludes>
+    </dependencySet>
+    <dependencySet>
+      <outputDirectory>kafka</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+      <includes>
+        <include>io.stratagraph:stratagraph-kafka</include>
+      </includes>
     </dependencySet>
     <!-- Otherwise these are loaded from a copy in the temporary directory, which may be mounted noexec. -->
     <dependencySet>
