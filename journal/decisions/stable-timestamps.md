@@ -46,6 +46,9 @@ Faster commits wait for the next grants, so the median latency of writes rises t
 
 Each row is one run on a busy host. A low quantile left too many commits undecided, so I raised it to the mean, and then by the deviation.
 
+On [30 machines](../measurements/thirty-machines.md#the-lag), that lag was 12 ms, and nine cached reads of ten still waited for a sync. A lane whose cached reads have waited in the last second therefore adds twice its mean timestamp round, but at most as much again.
+That also delays a contended counter: with 20 ms per round trip, its simulated p99 on one lane is 247 ms with the addition, above the 240 that its test allows. I first added it on every lane, where it gains little without a cache.
+
 With the lag, a cache syncs at the fresh timestamp and serves the stable one, and front servers announce the fresh one to index replicas, which pull ahead.
 `FrontCacheTest` and `SearchAheadTest` drop every sync and every pull, and a frequent read still completes. An announcement is a message of its own, because the search request belongs to a released wire version.
 

@@ -36,3 +36,45 @@ I expected the pacing rules to matter most, and they did not. I also tried to co
 ## Second question
 
 The first series left open which stage of a round trip takes the 20 ms, and how the default without the cache compares. Both decide what runs on 120 machines, and neither shows on loopback.
+
+## Second series
+
+The same shape and load, on other machines, with a build that samples the time of each stage of a call. The median machine lost 0.2 cores to its host, and in any 20 s two or three lost 1 to 2.4 cores. Which ones changed from minute to minute.
+
+| One run of 85 or 100 s | Traversal p50; p99 in ms | Write | Search | Per core | Cores of front; storage |
+| --- | --- | --- | --- | --- | --- |
+| No cache | 67; 516 | 46; 166 | 52; 391 | 4,170 | 13.2; 20.1 |
+| The cache | 36; 138 | 42; 126 | 41; 150 | 4,096 | 18.0; 15.9 |
+
+| Stage, with the cache | p50; p90; p99 in ms |
+| --- | --- |
+| A frame's round trip | 3.5; 8.3; 20 |
+| A timestamp round, with the wait for its turn | 12; 20; 39 |
+| A cached read waits for syncs, as nine of ten did | 8.3; 20; 47 |
+| A storage read: the wait for its frame | 0.6; 3.5; 8 |
+| The same: in the storage node's handler | 0.2; 1.2; 6 |
+| The same: from the response's arrival to its lane | 0.5; 4.9; 23 |
+| The same: in all | 5.9; 17; 39 |
+| A prepare | 17; 24; 39 |
+
+No stage stands out: each has a p99 of four to six times its median, which is the time that some machine on its path is not running. Without the cache, the handler's p99 is 23 to 47 ms, because reads meet undecided writes.
+
+**Pinning did not repeat its gain.** It cut the lanes' run-queue time from 124 to 62% of a core again, but the mean latency was 33 and 42 ms pinned, against 32 and 37. Without the cache it was 75 against 57 and 45.
+Stolen time explains more than that, so threads stay unpinned. Pinning would also have passed a loop's one core on to every thread that the loop starts.
+
+### The lag
+
+Three alternating phases of 12 s each, in one run. A cell has the median over a phase's seconds.
+
+| Lag | Traversal p50 | Traversal p99 | Write p50 | Write p99 | Reads that waited for a sync, per second and front server |
+| --- | --- | --- | --- | --- | --- |
+| 12 ms, as requested | 42, 36, 47 | 156, 107, 183 | 48, 41, 52 | 143, 96, 148 | About 9,000 |
+| 24 ms | 31, 25, 44 | 132, 98, 173 | 50, 50, 65 | 135, 111, 156 | 4,400, 3,100, 6,600 |
+| 28 to 40 ms | 28, 30, 58 | 121, 108, 172 | 66, 64, 70 | 142, 125, 186 | 1,700, 3,500, 7,000 |
+| 3 times the request, and frames 6 ms apart | 30, 33, 73 | 119, 156, 217 | 75, 70, 84 | 146, 158, 202 | |
+
+Twice the lag wins for reads in each round and costs writes less, and reads are three quarters of the traffic. The [rule](../decisions/stable-timestamps.md#the-lag) now gives about that.
+
+## Rehearsal
+
+The scripts, faults and commit of the run on 120 machines first run here, where a mistake costs a quarter.

@@ -296,6 +296,11 @@ public final class ClusterView implements AutoCloseable {
         return timestamps.getStableTimestamps().waitUntilStable(timestamp, deadlineNanos);
     }
 
+    /** Notes that a cached read waits for a partition to close its timestamp, which a longer lag would avoid. */
+    public void recordSyncWait() {
+        timestamps.getStableTimestamps().recordSyncWait();
+    }
+
     /** Like {@link #waitUntilStable}, for a commit of this view that has just been decided. */
     public CompletableFuture<Boolean> publishCommit(long commitTimestamp, long deadlineNanos) {
         timestamps.getStableTimestamps().recordCommit(commitTimestamp);

@@ -27,6 +27,10 @@ final class StableTimestamps {
 
     private static final long ESTIMATE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int SMOOTHING_COUNT = 8;
+
+    /** A sync waits for its frame, and a read for the slowest of several syncs. */
+    private static final int ROUNDS_PER_SYNC = 2;
+
     private static final CompletableFuture<Boolean> STABLE = CompletableFuture.completedFuture(true);
 
     private final EventLoop loop;
@@ -42,6 +46,10 @@ final class StableTimestamps {
     /** The mean distance of a commit from {@link #estimatedLag}. */
     private long lagDeviation;
 
+    /** The mean duration of a timestamp round. */
+    private long meanRoundNanos;
+
+    private long lastSyncWaitNanos;
     private long lastCommitNanos;
     private long lastGrantNanos;
     /** Due no later than the next publication or deadline of any waiter. */
@@ -53,17 +61,26 @@ final class StableTimestamps {
     StableTimestamps(EventLoop loop, LongFunction<CompletableFuture<?>> publisher) {
         this.loop = loop;
         this.publisher = publisher;
+        this.lastSyncWaitNanos = loop.getNanos() - ESTIMATE_LIFETIME_NANOS;
     }
 
     long getStableTimestamp() {
         return stableTimestamp;
     }
 
-    /** Returns the lag within which most commits are decided. The faster ones wait for it, and the slowest are not delayed. */
+    /**
+     * Returns the lag within which most commits are decided, plus the time of a sync while cached reads wait for those. Faster commits
+     * wait for it, and the slowest are not delayed.
+     */
     long getWriteLag() {
-        return estimatedLag < MIN_LAG || loop.getNanos() - lastCommitNanos > ESTIMATE_LIFETIME_NANOS
-                ? 0
-                : Math.min(estimatedLag + lagDeviation, MAX_LAG);
+        if (estimatedLag < MIN_LAG || loop.getNanos() - lastCommitNanos > ESTIMATE_LIFETIME_NANOS) {
+            return 0;
+        }
+        long commitLag = estimatedLag + lagDeviation;
+        long syncLag = loop.getNanos() - lastSyncWaitNanos < ESTIMATE_LIFETIME_NANOS
+                ? Timestamps.fromNanos(ROUNDS_PER_SYNC * meanRoundNanos)
+                : 0;
+        return Math.min(commitLag + Math.min(syncLag, commitLag), MAX_LAG);
     }
 
     /** Returns the lag for a round without a write. It keeps the stable timestamp advancing for the commits in progress. */
@@ -91,8 +108,13 @@ final class StableTimestamps {
         lagDeviation += (Math.min(Math.abs(difference), estimatedLag) - lagDeviation) / SMOOTHING_COUNT;
     }
 
+    void recordSyncWait() {
+        lastSyncWaitNanos = loop.getNanos();
+    }
+
     /** Takes the values of a confirmed grant. {@link #resumeWaiters} must follow. */
-    void acceptGrant(long grantedTimestamp, long grantedStableTimestamp) {
+    void acceptGrant(long grantedTimestamp, long grantedStableTimestamp, long roundNanos) {
+        meanRoundNanos += (roundNanos - meanRoundNanos) / SMOOTHING_COUNT;
         lastGrantNanos = grantedTimestamp > latestTimestamp ? loop.getNanos() : lastGrantNanos;
         latestTimestamp = Math.max(latestTimestamp, grantedTimestamp);
         stableTimestamp = Math.max(stableTimestamp, grantedStableTimestamp);

@@ -485,7 +485,7 @@ final class TimestampClient {
             leaderName = nodeName;
             knownVoters = listVoterNames(grant);
             latestTimestamp = Math.max(latestTimestamp, grant.timestamp());
-            stable.acceptGrant(grant.timestamp(), grantedStableTimestamp);
+            stable.acceptGrant(grant.timestamp(), grantedStableTimestamp, lastRoundNanos);
             if (changesEpoch(grant)) {
                 epochStartTimestamp = grant.timestamp();
             }

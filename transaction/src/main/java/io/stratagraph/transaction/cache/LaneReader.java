@@ -101,6 +101,7 @@ final class LaneReader implements CachedReads {
 
     /** Resumes {@code read} once none of its partitions is closing. */
     void waitForPartitions(CachedRead read) {
+        view.recordSyncWait();
         waitingReads.add(read);
         if (!hasWaitingReads) {
             hasWaitingReads = true;
