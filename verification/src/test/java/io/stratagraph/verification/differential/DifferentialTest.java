@@ -45,7 +45,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * side effect, which only the fallback supports; and in {@code g.tx()}. Writes rotate among the three, and the reads
  * of a transaction precede its commit. To replay or extend a run, set
  * {@code -Ddifferential.firstSeed}, {@code -Ddifferential.seedCount} and {@code -Ddifferential.readsPerRound}. An even
- * seed starts with a denser graph.
+ * seed starts with a denser graph. {@code -Ddifferential.withoutSchema} runs without indexes and edge orders.
  */
 @Tag("cluster")
 class DifferentialTest {
@@ -86,7 +86,9 @@ class DifferentialTest {
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws Exception {
         cluster = TestCluster.start(directory);
-        cluster.applySchema(RandomData.SCHEMA);
+        if (!Boolean.getBoolean("differential.withoutSchema")) {
+            cluster.applySchema(RandomData.SCHEMA);
+        }
         executor = cluster.connect(0);
         fallback = cluster.connect(1).withSideEffect("unused", 0);
     }
