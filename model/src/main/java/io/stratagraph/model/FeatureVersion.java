@@ -78,6 +78,11 @@ public enum FeatureVersion {
         return includes(ONLINE_GROWTH);
     }
 
+    /** Returns whether every storage node can count the edges of a snapshot from its stored counts. */
+    public boolean hasEdgeCounts() {
+        return includes(ONLINE_GROWTH);
+    }
+
     /** Returns whether a partition may be split. */
     public boolean hasSplits() {
         return includes(ONLINE_GROWTH);

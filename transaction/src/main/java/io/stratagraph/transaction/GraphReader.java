@@ -242,6 +242,11 @@ public final class GraphReader {
         return state == null && search.isOrdered() ? search : null;
     }
 
+    /** See {@link Snapshot#tryCountEdges}. The result is also null in a write transaction, which must validate what it counts. */
+    public CompletableFuture<@Nullable Long> tryCountEdges(List<String> labels) {
+        return state == null ? snapshot.tryCountEdges(labels) : CompletableFuture.completedFuture(null);
+    }
+
     /** Plans and runs a search for edges; see {@link #planEdgeSearch}. */
     public CompletableFuture<Page<EdgeRecord>> findEdges(List<String> labels, List<PropertyFilter> filters) {
         registerEdgeSearch(labels, filters);

@@ -14,7 +14,8 @@ public sealed interface ReadOperation
                 ReadOperation.Adjacency,
                 ReadOperation.Claims,
                 ReadOperation.VertexScan,
-                ReadOperation.EdgeScan {
+                ReadOperation.EdgeScan,
+                ReadOperation.EdgeCount {
     /** Returns the slot of an id or a claim key. */
     static int getSlot(Object key) {
         return key instanceof ElementId id ? id.getSlot() : ((ClaimKey) key).getSlot();
@@ -26,7 +27,7 @@ public sealed interface ReadOperation
             case Vertices read -> read.ids;
             case Adjacency read -> read.ids;
             case Claims read -> read.keys;
-            case VertexScan _, EdgeScan _ -> List.of();
+            case VertexScan _, EdgeScan _, EdgeCount _ -> List.of();
         };
     }
 
@@ -37,7 +38,7 @@ public sealed interface ReadOperation
             case Vertices read -> new Vertices(read.query, (List<ElementId>) keys);
             case Adjacency read -> new Adjacency(read.query, (List<ElementId>) keys, read.cursor);
             case Claims _ -> new Claims((List<ClaimKey>) keys);
-            case VertexScan _, EdgeScan _ -> throw new IllegalStateException("A scan has no keys");
+            case VertexScan _, EdgeScan _, EdgeCount _ -> throw new IllegalStateException("A scan has no keys");
         };
     }
 
@@ -56,4 +57,7 @@ public sealed interface ReadOperation
     /** Examines at most {@code maxExamined} outgoing halves; its result is a {@link ReadResult.EdgeScan}. */
     record EdgeScan(List<String> labels, List<PropertyFilter> filters, int maxExamined, byte @Nullable [] cursor)
             implements ReadOperation {}
+
+    /** A scan that counts the outgoing halves with one of {@code labels}, or all if that is empty; its result is a {@link ReadResult.EdgeCount}. Needs feature version 4. */
+    record EdgeCount(List<String> labels) implements ReadOperation {}
 }

@@ -16,7 +16,8 @@ public sealed interface ReadResult
                 ReadResult.EdgeScan,
                 ReadResult.NotLeader,
                 ReadResult.Refused,
-                ReadResult.Matches {
+                ReadResult.Matches,
+                ReadResult.EdgeCount {
     /** Returns the redirect of a node that does not lead the partition, or null. */
     default @Nullable Redirect toRedirect() {
         return this instanceof NotLeader notLeader ? new Redirect(notLeader.leaderHint()) : null;
@@ -50,6 +51,9 @@ public sealed interface ReadResult
 
     /** A page of a scan; {@code cursor} is null after the last one. */
     record EdgeScan(List<EdgeRecord> edges, int examinedCount, byte @Nullable [] cursor) implements ReadResult {}
+
+    /** {@code count} is null while the partition has edges of release 0.1.0 that it has not counted. */
+    record EdgeCount(@Nullable Long count) implements ReadResult {}
 
     /** The node does not lead the partition, and cannot serve the read as a follower. */
     record NotLeader(@Nullable String leaderHint) implements ReadResult {}

@@ -4,6 +4,7 @@ import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.query.execution.batch.TraverserBatch;
 import io.stratagraph.query.plan.ElementFilter;
 import io.stratagraph.query.plan.PlanNode.EdgeScan;
 import io.stratagraph.query.plan.PlanNode.Expand;
@@ -16,6 +17,7 @@ import io.stratagraph.transaction.VertexSearch;
 import io.stratagraph.transaction.read.Page;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** {@code E()} with a filter, through an index or by a scan. */
 final class EdgeScanner {
@@ -26,9 +28,7 @@ final class EdgeScanner {
         // A write transaction must validate the scan itself, which also fails g.tx() if an edge was added since its
         // snapshot.
         if (node.isCounted() && filter.filters().isEmpty() && scope.context.transaction.isReadOnly()) {
-            Expand count =
-                    PushdownRules.createExpansion(List.of(Direction.OUT), filter.labels(), AdjacencyQuery.Output.COUNT);
-            return Operators.createPipeline(scope, List.of(Search.ALL, count), input);
+            return new WindowOperator(scope, input, window -> countEdges(scope, filter.labels(), window));
         }
         return new WindowOperator(
                 scope,
@@ -42,6 +42,28 @@ final class EdgeScanner {
                                         SearchStep.choosePageSize(demand.getRowCount(window.getInvocation(0))))
                                 .thenApply(List::of),
                         _ -> {})));
+    }
+
+    /** Emits rows whose total bulk is the number of edges, from the counts of the partitions, or else from a count at each vertex. */
+    private static Operator countEdges(Scope scope, List<String> labels, TraverserBatch window) {
+        CompletableFuture<@Nullable Long> storedCount =
+                scope.context.watchFuture(scope.context.transaction.getReader().tryCountEdges(labels));
+        return Operator.defer(_ -> {
+            if (!storedCount.isDone()) {
+                return null;
+            }
+            Long count = storedCount.join();
+            if (count == null) {
+                Expand countAtVertex =
+                        PushdownRules.createExpansion(List.of(Direction.OUT), labels, AdjacencyQuery.Output.COUNT);
+                return Operators.createPipeline(scope, List.of(Search.ALL, countAtVertex), Operator.emitBatch(window));
+            }
+            TraverserBatch rows = new TraverserBatch(window.size());
+            for (int row = 0; count > 0 && row < window.size(); row++) {
+                rows.addMove(window, row, null, Math.multiplyExact(count, window.getBulk(row)));
+            }
+            return Operator.emitBatch(rows);
+        });
     }
 
     /** Names the indexes or the scan that {@code node} uses. */

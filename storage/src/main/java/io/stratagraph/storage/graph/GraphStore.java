@@ -323,6 +323,7 @@ public final class GraphStore implements AutoCloseable {
                         case ReadOperation.VertexScan scan ->
                             scanPage(KeySpace.VERTEX, timestamp, context, scanner -> scanner.scanVertices(scan));
                         case ReadOperation.EdgeScan scan -> scanEdges(scan, timestamp, context);
+                        case ReadOperation.EdgeCount count -> countEdges(count, timestamp, context);
                     },
                     result);
         } catch (StratagraphException e) {
@@ -564,7 +565,7 @@ public final class GraphStore implements AutoCloseable {
             case ReadOperation.Vertices read -> new VertexReader(read.query(), store, names);
             case ReadOperation.Adjacency read -> adjacency.createReader(read.query(), read.cursor());
             case ReadOperation.Claims _ -> claims.createReader();
-            case ReadOperation.VertexScan _, ReadOperation.EdgeScan _ ->
+            case ReadOperation.VertexScan _, ReadOperation.EdgeScan _, ReadOperation.EdgeCount _ ->
                 throw new MalformedDataException("A batch of reads has a scan");
         };
     }
@@ -592,6 +593,19 @@ public final class GraphStore implements AutoCloseable {
                 WorkClass.BACKGROUND,
                 context,
                 view -> pageReader.apply(new GraphScanner(layout, sharedNames, view::scan, MAX_SCAN_PAGE_ENTRIES)));
+    }
+
+    private CompletableFuture<ReadResult> countEdges(
+            ReadOperation.EdgeCount count, long timestamp, RequestContext context) {
+        store.checkDiskCapacity(WorkClass.BACKGROUND);
+        byte[][] labels = names.getReadOnlyCopy()
+                .encodeAll(count.labels().stream().distinct().toList());
+        return store.scanAsync(
+                KeyRange.ofSpace(layout, KeySpace.OUT_EDGE),
+                timestamp,
+                WorkClass.BACKGROUND,
+                context,
+                view -> new ReadResult.EdgeCount(view.countEdges(labels)));
     }
 
     /** The cursor is the next key and the epoch of {@link EdgeLayouts} in the state that was scanned. */

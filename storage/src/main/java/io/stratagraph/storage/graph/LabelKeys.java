@@ -65,6 +65,21 @@ final class LabelKeys {
         return new LabelCounts(readSpaceCounts(KeySpace.VERTEX, names), readSpaceCounts(KeySpace.OUT_EDGE, names));
     }
 
+    /** Returns the number of outgoing halves with one of the distinct encoded {@code labels}, or with any if that is empty. Returns null unless all are counted. */
+    @Nullable
+    Long readEdgeCount(byte[][] labels) {
+        try (KeyValueIterator uncounted =
+                disk.scan(metadata.readFirstUncountedKey(disk), layout.getEndKey(KeySpace.OUT_EDGE))) {
+            if (uncounted.next()) {
+                return null;
+            }
+        }
+        return Arrays.stream(labels.length == 0 ? new byte[][] {LabelWriter.ANY_LABEL} : labels)
+                .mapToLong(label ->
+                        StoredMetadata.readLabelCount(disk, metadata.getLabelCountKey(KeySpace.OUT_EDGE, label)))
+                .sum();
+    }
+
     private Map<String, Long> readSpaceCounts(KeySpace space, NameDictionary names) {
         byte[] totalKey = metadata.getLabelCountKey(space, LabelWriter.ANY_LABEL);
         Map<String, Long> counts = new TreeMap<>();

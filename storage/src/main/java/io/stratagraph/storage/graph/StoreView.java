@@ -3,6 +3,8 @@ package io.stratagraph.storage.graph;
 import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.cache.Slice;
 import io.stratagraph.storage.format.KeyLayout;
+import io.stratagraph.storage.format.KeySpace;
+import io.stratagraph.storage.format.NameDictionary;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.Map;
@@ -55,6 +57,26 @@ record StoreView(
     EntryCursor scan(KeyRange range, byte[][] vertexLabels) {
         return new OverlayCursor(
                 new LabelKeys(disk, layout).scanStored(range, vertexLabels), iterateOverlay(range), false);
+    }
+
+    /** Returns {@link LabelKeys#readEdgeCount} at {@link #timestamp}. It reads one stored key for each change that {@link #disk} lacks or must undo. */
+    @Nullable
+    Long countEdges(byte[][] labels) {
+        Long storedCount = new LabelKeys(disk, layout).readEdgeCount(labels);
+        if (storedCount == null) {
+            return null;
+        }
+        long count = storedCount;
+        Iterator<Map.Entry<byte[], byte @Nullable []>> changes =
+                iterateOverlay(KeyRange.ofSpace(layout, KeySpace.OUT_EDGE));
+        while (changes.hasNext()) {
+            Map.Entry<byte[], byte @Nullable []> change = changes.next();
+            byte[] key = change.getKey();
+            if (NameDictionary.isAcceptedAt(key, layout.getUnitLength(key), labels)) {
+                count += (change.getValue() == null ? 0 : 1) - (disk.get(key) == null ? 0 : 1);
+            }
+        }
+        return count;
     }
 
     /** Returns what turns {@code range} of {@link #disk} into the state at {@link #timestamp}. */

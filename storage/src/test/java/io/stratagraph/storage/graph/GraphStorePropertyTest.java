@@ -187,6 +187,7 @@ class GraphStorePropertyTest {
                         query, vertex, fixture.readAllPages(query, vertex, timestamp, fixture::writeBack));
                 checkValidation(data.createCondition(), timestamp);
             }
+            checker.checkEdgeCount(operation -> fixture.read(operation, timestamp));
             if (random.nextInt(20) == 0) {
                 checker.checkScans(operation -> fixture.read(operation, timestamp));
                 try (GraphSnapshot pinned = fixture.graph.pin(timestamp)) {

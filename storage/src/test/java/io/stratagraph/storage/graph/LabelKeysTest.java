@@ -63,6 +63,8 @@ class LabelKeysTest {
         applyRandomWrites(random);
         convertToFirstRelease();
         assertThatThrownBy(this::checkCounts).hasMessageContaining("percent=0");
+        assertThat(fixture.read(new ReadOperation.EdgeCount(List.of()), timestamp))
+                .isEqualTo(new ReadResult.EdgeCount(null));
         assertThat(fixture.engine.describeMigration())
                 .singleElement()
                 .asString()
@@ -85,6 +87,8 @@ class LabelKeysTest {
         assertThat(migratingBatchCount).isBetween(3, 6);
         assertThat(fixture.engine.describeMigration()).isEmpty();
         checkCounts();
+        assertThat(fixture.read(new ReadOperation.EdgeCount(List.of()), timestamp))
+                .isEqualTo(new ReadResult.EdgeCount((long) edges.size()));
     }
 
     private void convertToFirstRelease() {

@@ -70,6 +70,21 @@ record SnapshotChecker(ReferenceGraph expected, RandomGraphData data) {
         assertThat(new HashSet<>(edges)).isEqualTo(new HashSet<>(matches));
     }
 
+    void checkEdgeCount(Function<ReadOperation, ReadResult> reader) {
+        for (List<String> labels : List.of(
+                List.<String>of(),
+                RandomGraphData.LABELS.subList(0, 1),
+                List.of("absent", RandomGraphData.LABELS.getLast(), RandomGraphData.LABELS.getLast()))) {
+            long expectedCount = expected.getEdges(null, Direction.OUT).stream()
+                    .filter(edge ->
+                            labels.isEmpty() || labels.contains(edge.key().label()))
+                    .count();
+            assertThat(reader.apply(new ReadOperation.EdgeCount(labels)))
+                    .as("labels=%s", labels)
+                    .isEqualTo(new ReadResult.EdgeCount(expectedCount));
+        }
+    }
+
     /** With a limit, any subset of the right size, and with an order any arrangement of ties, is right. */
     void checkAdjacency(AdjacencyQuery query, ElementId vertex, AdjacencyPage page) {
         List<EdgeRecord> matches = expected.getEdges(vertex, query.direction()).stream()

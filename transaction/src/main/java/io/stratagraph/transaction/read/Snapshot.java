@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -196,6 +197,24 @@ public final class Snapshot {
                         new ReadRequest(
                                 partition, view.getEpoch(timestamp), timestamp, scan, slots.getRange(partition)),
                         context);
+    }
+
+    /** Returns the number of edges with one of {@code labels}, or with any if that is empty. The result is null if some partition has no exact count. */
+    public CompletableFuture<@Nullable Long> tryCountEdges(List<String> labels) {
+        if (!view.getMap().featureVersion().hasEdgeCounts()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        getCounters().countRoundTrip();
+        getCounters().keyReadCount += getPartitionCount();
+        return Futures.collectAll(IntStream.range(0, getPartitionCount())
+                        .mapToObj(partition -> readPartition(partition, new ReadOperation.EdgeCount(labels))
+                                .thenApply(ReadResult.EdgeCount.class::cast))
+                        .toList())
+                .thenApply(parts -> parts.stream().anyMatch(part -> part.count() == null)
+                        ? null
+                        : parts.stream()
+                                .mapToLong(part -> Objects.requireNonNull(part.count()))
+                                .sum());
     }
 
     private boolean hasEdgeOrder(List<String> labels) {

@@ -329,7 +329,8 @@ class AccessPathCostTest {
     void countsEdgesWithoutReadingThem() {
         assertThat(runSteps("E().count()").results()).containsExactly(3L * ACCOUNT_COUNT + 3);
         assertThat(runSteps("E().hasLabel('paid').count()").results()).containsExactly(ACCOUNT_COUNT + 3L);
-        assertCost("E().count()", 1, "V().outE().count()");
+        assertThat(runSteps("E().hasLabel('absent').count()").results()).containsExactly(0L);
+        assertThat(runSteps("E().count()").keyReadCount()).isLessThan(10);
     }
 
     private static void assertCost(String steps, int resultCount, String reference) {

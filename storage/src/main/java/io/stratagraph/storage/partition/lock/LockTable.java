@@ -224,7 +224,8 @@ public final class LockTable {
                                 List.of(LockScope.EXISTENCE_WRITES),
                                 readTimestamp,
                                 held -> held.writesKind(LockScope.EXISTENCE)));
-            case ReadOperation.VertexScan _, ReadOperation.EdgeScan _ -> findAnyWriter(readTimestamp);
+            case ReadOperation.VertexScan _, ReadOperation.EdgeScan _, ReadOperation.EdgeCount _ ->
+                findAnyWriter(readTimestamp);
         };
     }
 

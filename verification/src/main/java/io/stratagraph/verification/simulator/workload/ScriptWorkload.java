@@ -26,6 +26,7 @@ record ScriptWorkload(Accounts accounts) implements Workload {
         return List.of(
                 this::countPaths,
                 this::countReachable,
+                this::countEdges,
                 this::readTopBalances,
                 this::searchAndExpand,
                 this::incrementBalance,
@@ -60,6 +61,14 @@ record ScriptWorkload(Accounts accounts) implements Workload {
             }
             return List.of((long) reached.size());
         });
+    }
+
+    private Operation countEdges() {
+        return createRead(
+                "g.E().count()",
+                model -> List.of(model.getVertices().stream()
+                        .flatMap(vertex -> listTargets(model, vertex.id()))
+                        .count()));
     }
 
     private Operation readTopBalances() {
