@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
 # Usage: server.sh start NEW_DIRECTORY BOLT_PORT | stop DIRECTORY
-# Runs an empty Neo4j Community from Maven Central on loopback. JAVA_HOME must name a JDK 25.
+# Runs an empty Neo4j Community from Maven Central on loopback. JAVA_HOME must name a JDK 25. NEO4J_HEAP_SIZE defaults to 8g.
 set -euo pipefail
 source_directory=$(cd "$(dirname "$0")" && pwd)
 directory=${2:?DIRECTORY is required}
+heap_size=${NEO4J_HEAP_SIZE:-8g}
 
 start_server() {
   mkdir "$directory"
@@ -15,7 +16,7 @@ start_server() {
   # Apart from the collector and the object headers, the options follow the neo4j.conf of Neo4j's distribution.
   nohup "$JAVA_HOME/bin/java" "-Djdk.net.hosts.file=$directory/hosts" -Djava.net.preferIPv4Stack=true \
     --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+PerfDisableSharedMem -XX:+UseTransparentHugePages \
-    -Xms8g -Xmx8g -XX:+AlwaysPreTouch -XX:+UnlockExperimentalVMOptions -XX:+TrustFinalNonStaticFields -XX:+DisableExplicitGC \
+    "-Xms$heap_size" "-Xmx$heap_size" -XX:+AlwaysPreTouch -XX:+UnlockExperimentalVMOptions -XX:+TrustFinalNonStaticFields -XX:+DisableExplicitGC \
     -Djdk.nio.maxCachedBufferSize=1024 -Dio.netty.tryReflectionSetAccessible=true -Dio.netty.leakDetection.level=disabled \
     --add-opens=java.base/{java.nio,java.io,sun.nio.ch,java.util.concurrent}=ALL-UNNAMED -XX:+UseParallelGC -XX:+UseCompactObjectHeaders \
     -cp "$directory/classes:$directory/lib/*" peer.Neo4jServer "$directory" "$directory/neo4j.conf" > "$directory/server.log" 2>&1 < /dev/null &
