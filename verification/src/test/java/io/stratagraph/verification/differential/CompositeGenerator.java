@@ -43,8 +43,11 @@ final class CompositeGenerator {
                 g.V(data.nextVertexId())
                         .properties(target.keys.get(data.nextInt(2)))
                         .drop();
+            // The endpoints must exist, because the oracle keeps the writes of a query that fails.
             default ->
-                g.inject(Stream.generate(() -> Map.of(
+                g.mergeV(Map.of(T.id, 1L))
+                        .mergeV(Map.of(T.id, 2L))
+                        .constant(Stream.generate(() -> Map.of(
                                         T.label,
                                         "paid",
                                         "amount",
