@@ -169,6 +169,7 @@ final class OrderedReadStep implements WindowOperator.Step {
         if (ordered == null) {
             return null;
         }
+        SearchOrder indexOrder = Objects.requireNonNull(ordered.findOrder());
         PagedSource<VertexRecord> source = new PagedSource<>(
                 count -> step.findRecords(ordered, count),
                 record ->
@@ -177,8 +178,7 @@ final class OrderedReadStep implements WindowOperator.Step {
                     scope.context.graph.getRecordCache().startRead();
                     return step.convertRecords(records);
                 },
-                Objects.requireNonNull(ordered.findOrder()).ties()
-                        == node.order().ties());
+                indexOrder.ties() == node.order().ties() && indexOrder.tieKeys().isEmpty());
         ordered.setPageSizes(source::getRequestedCount);
         return source;
     }

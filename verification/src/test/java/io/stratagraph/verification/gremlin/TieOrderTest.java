@@ -61,6 +61,8 @@ class TieOrderTest {
                 indexes:
                   - {label: account, property: risk, type: long}
                   - {label: account, property: zone, type: long}
+                  - {label: account, properties: [tier, zone], types: [long, long]}
+                  - {element: edge, label: sent, properties: [rank, serial], types: [long, long]}
                   - {label: plan, property: price, type: double}
                 edge_order:
                   - {label: paid, property: amount}
@@ -70,7 +72,16 @@ class TieOrderTest {
         g.addV("hub").property(T.id, "hub").iterate();
         List<Map<Object, Object>> vertices = IntStream.range(0, VERTEX_COUNT)
                 .mapToObj(id -> Map.<Object, Object>of(
-                        T.id, id, T.label, "account", "risk", random.nextInt(3), "zone", random.nextInt(10)))
+                        T.id,
+                        id,
+                        T.label,
+                        "account",
+                        "risk",
+                        random.nextInt(3),
+                        "zone",
+                        random.nextInt(10),
+                        "tier",
+                        id % 3))
                 .toList();
         g.inject(vertices).unfold().mergeV().iterate();
         for (String label : List.of("sent", "paid")) {
@@ -81,6 +92,8 @@ class TieOrderTest {
                         .addE(label)
                         .to(__.V("hub"))
                         .property("amount", amount)
+                        .property("rank", AMOUNTS.indexOf(amount) % 3)
+                        .property("serial", AMOUNTS.indexOf(amount))
                         .iterate();
             }
         }
@@ -104,6 +117,14 @@ class TieOrderTest {
     void pagesThroughVertices(int zoneCount, Order order) {
         assertOneSequence(source ->
                 source.V().has("account", "zone", P.lt(zoneCount)).order().by("risk", order));
+    }
+
+    /** These indexes list equal values in the order of their second component. */
+    @ParameterizedTest
+    @CsvSource({"asc", "desc"})
+    void pagesByTheFirstComponentOfACompositeIndex(Order order) {
+        assertOneSequence(source -> source.V().hasLabel("account").order().by("tier", order));
+        assertOneSequence(source -> source.E().hasLabel("sent").order().by("rank", order));
     }
 
     @Test

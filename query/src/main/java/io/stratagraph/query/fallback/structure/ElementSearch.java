@@ -147,7 +147,7 @@ public final class ElementSearch {
     private PlannedPage readFirstPage(
             VertexQuery query, List<Disjunction> disjunctions, @Nullable PropertyOrder order, int expectedCount) {
         return bridge.read(reader -> {
-            VertexSearch ordered = order == null ? null : reader.planOrderedSearch(query, order, true);
+            VertexSearch ordered = planOrderedSearch(reader, query, order);
             CompletableFuture<Page<VertexRecord>> page = ordered != null
                     ? reader.findVertices(ordered, expectedCount)
                     : reader.findVertices(
@@ -156,10 +156,20 @@ public final class ElementSearch {
         });
     }
 
+    /** Returns null unless an index has the order of a sort, also among equal values, so that the search can stop at a limit. */
+    private static @Nullable VertexSearch planOrderedSearch(
+            GraphReader reader, VertexQuery query, @Nullable PropertyOrder order) {
+        VertexSearch search = order == null ? null : reader.planOrderedSearch(query, order, true);
+        return search != null
+                        && Objects.requireNonNull(search.findOrder()).tieKeys().isEmpty()
+                ? search
+                : null;
+    }
+
     /** Names the access path that {@link #findVertices} takes. */
     public String describeSearch(VertexQuery query, List<Disjunction> disjunctions, @Nullable PropertyOrder order) {
         return bridge.callOnLoop(reader -> {
-            VertexSearch ordered = order == null ? null : reader.planOrderedSearch(query, order, true);
+            VertexSearch ordered = planOrderedSearch(reader, query, order);
             VertexSearch search = ordered != null ? ordered : reader.planSearch(query, disjunctions);
             return CompletableFuture.completedFuture(search.getDescription());
         });
