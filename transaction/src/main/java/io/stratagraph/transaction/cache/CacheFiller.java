@@ -17,6 +17,7 @@ import io.stratagraph.transaction.read.ReadCounters;
 import io.stratagraph.transaction.read.Snapshot;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,9 @@ final class CacheFiller {
     private static final int MAX_BUSY_FILL_COUNT = 256;
 
     private static final long MAX_QUEUE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    /** Partitions take turns, so that the reads of a tick reach few of them, each with several keys. */
+    private static final int MAX_NEW_GROUP_COUNT = 16;
+
     private static final int MAX_BATCH_SIZE = 64;
     private static final int MAX_LIST_COUNT = 2 * LaneReader.MAX_LABEL_COUNT;
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -54,7 +58,11 @@ final class CacheFiller {
     private final CacheOptions options;
     private final CacheMetrics metrics;
     private final ReadBatcher batcher;
-    private List<Fill> waitingFills = new ArrayList<>();
+
+    /** The fills that have no group yet, with the partition that has waited longest first. */
+    private final Map<CacheUpdater, List<Fill>> newFills = new LinkedHashMap<>();
+
+    private List<FillGroup> waitingGroups = new ArrayList<>();
     private int openFillCount;
 
     CacheFiller(
@@ -100,17 +108,24 @@ final class CacheFiller {
 
     /** Starts the reads that may start. Returns whether a fill still waits for the release of locks. */
     boolean tick() {
+        long nowNanos = runtime.getLoop().getNanos();
+        Iterator<List<Fill>> oldest = newFills.values().iterator();
+        for (int count = 0; count < MAX_NEW_GROUP_COUNT && oldest.hasNext(); count++) {
+            waitingGroups.add(new FillGroup(oldest.next(), nowNanos + TIMEOUT_NANOS));
+            oldest.remove();
+        }
         List<Fill> startable = new ArrayList<>();
-        List<Fill> remaining = new ArrayList<>();
-        for (Fill fill : waitingFills) {
-            if (!fill.registration().isValid() || runtime.getLoop().getNanos() - fill.deadlineNanos() > 0) {
-                cancelFill(fill);
+        List<FillGroup> remaining = new ArrayList<>();
+        for (FillGroup group : waitingGroups) {
+            if (group.hasFailed(nowNanos)) {
+                group.fills.forEach(this::cancelFill);
+            } else if (group.pollCompletion()) {
+                startable.addAll(group.fills);
             } else {
-                fill.entry().isCollecting = fill.registration().pollAcknowledgement();
-                (fill.registration().isComplete() ? startable : remaining).add(fill);
+                remaining.add(group);
             }
         }
-        waitingFills = remaining;
+        waitingGroups = remaining;
         if (!startable.isEmpty()) {
             view.getUnpublishedSnapshotTimestamp().whenComplete((timestamp, error) -> {
                 if (error == null) {
@@ -120,7 +135,7 @@ final class CacheFiller {
                 }
             });
         }
-        return !remaining.isEmpty();
+        return !remaining.isEmpty() || !newFills.isEmpty();
     }
 
     private int getMaxOpenFillCount() {
@@ -183,21 +198,21 @@ final class CacheFiller {
         lists.forEach(list -> CachedLists.writeEmptyList(emptyLists, list.label()));
         OpenEntry entry = updater.beginFill(target, ElementId.CODEC.toBytes(vertex), emptyLists.toByteArray());
         if (entry.isOpen()) {
-            long deadlineNanos = runtime.getLoop().getNanos() + TIMEOUT_NANOS;
             openFillCount++;
             entry.isCollecting = false;
-            waitingFills.add(new Fill(entry, vertex, lists, new Registration(subscription, updater), deadlineNanos));
+            newFills.computeIfAbsent(updater, _ -> new ArrayList<>())
+                    .add(new Fill(entry, vertex, lists, subscription, updater));
         }
     }
 
     private void startReads(List<Fill> fills, long timestamp) {
         Map<BatchKey, List<Fill>> batches = new LinkedHashMap<>();
         for (Fill fill : fills) {
-            if (fill.getUpdater().cache.epoch != view.getEpoch(timestamp)) {
+            if (fill.updater().cache.epoch != view.getEpoch(timestamp)) {
                 cancelFill(fill);
                 continue;
             }
-            BatchKey key = new BatchKey(fill.getUpdater().cache.names, fill.getUpdater().layout, fill.lists());
+            BatchKey key = new BatchKey(fill.updater().cache.names, fill.updater().layout, fill.lists());
             List<Fill> batch = batches.computeIfAbsent(key, _ -> new ArrayList<>());
             batch.add(fill);
             if (batch.size() == MAX_BATCH_SIZE) {
@@ -217,7 +232,7 @@ final class CacheFiller {
         Futures.callSafely(() -> {
                     Snapshot snapshot = new Snapshot(view, batcher, timestamp, context, new ReadCounters());
                     FillReader reader =
-                            new FillReader(snapshot, fills.getFirst().getUpdater(), options);
+                            new FillReader(snapshot, fills.getFirst().updater(), options);
                     return lists.isEmpty() ? reader.readRows(ids) : reader.readLists(ids, lists);
                 })
                 .whenComplete((bases, error) -> {
@@ -229,9 +244,9 @@ final class CacheFiller {
     private void finishFills(List<Fill> fills, long timestamp, List<Optional<byte[]>> bases) {
         for (int index = 0; index < fills.size(); index++) {
             Fill fill = fills.get(index);
-            if (index < bases.size() && !fill.getUpdater().cache.names.isFull()) {
+            if (index < bases.size() && !fill.updater().cache.names.isFull()) {
                 openFillCount--;
-                fill.getUpdater()
+                fill.updater()
                         .finishFill(fill.entry(), timestamp, bases.get(index).orElse(null));
             } else {
                 cancelFill(fill);
@@ -241,6 +256,6 @@ final class CacheFiller {
 
     private void cancelFill(Fill fill) {
         openFillCount--;
-        fill.getUpdater().cancelFill(fill.entry());
+        fill.updater().cancelFill(fill.entry());
     }
 }

@@ -9,11 +9,7 @@ import java.util.List;
  *
  * @param lists empty for a row
  */
-record Fill(OpenEntry entry, ElementId vertex, List<ListShape> lists, Registration registration, long deadlineNanos) {
+record Fill(OpenEntry entry, ElementId vertex, List<ListShape> lists, Subscription subscription, CacheUpdater updater) {
     /** One list of an entry; {@code label} is a token. */
     record ListShape(Direction direction, int label, ListLength length) {}
-
-    CacheUpdater getUpdater() {
-        return registration.updater;
-    }
 }
