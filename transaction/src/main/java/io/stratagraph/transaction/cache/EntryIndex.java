@@ -21,6 +21,10 @@ final class EntryIndex {
 
     private int count;
 
+    /** Keeps the compiler from removing the loads of {@link #prefetchTags}. */
+    @SuppressWarnings("unused")
+    private long checksum;
+
     /** Returns the current array, for {@link #findLocation}. Thread-safe. */
     long[] getWords() {
         return words;
@@ -34,6 +38,16 @@ final class EntryIndex {
                 return (int) word;
             }
         }
+    }
+
+    /** Loads the home of each of the first {@code tagCount} of {@code tags}, so that their cache misses overlap. */
+    void prefetchTags(int[] tags, int tagCount) {
+        long[] array = words;
+        long sum = 0;
+        for (int index = 0; index < tagCount; index++) {
+            sum += array[getHome(array, tags[index])];
+        }
+        checksum = sum;
     }
 
     /** Returns the location that {@code tag} had before, or {@link #NO_LOCATION}. */

@@ -252,27 +252,41 @@ final class EntryTable {
     /** Moves the entries that have more credit than {@code cost} to the newest segment, and removes the others. */
     private void cleanOldestSegment(int cost) {
         byte[] segment = log.sealOldestSegment();
-        int size;
+        int[] offsets = new int[TableProbe.MAX_KEY_COUNT];
+        int[] tags = new int[offsets.length];
+        int count = 0;
         for (int entry = EntryLog.FIRST_OFFSET;
                 entry < segment.length && PackedEntry.getTarget(segment, entry) != 0;
-                entry += size) {
-            size = PackedEntry.getSize(segment, entry);
-            if (PackedEntry.isDead(segment, entry)) {
-                continue;
+                entry += PackedEntry.getSize(segment, entry)) {
+            if (!PackedEntry.isDead(segment, entry)) {
+                offsets[count] = entry;
+                tags[count++] = PackedEntry.computeTag(segment, entry);
             }
-            int tag = PackedEntry.computeTag(segment, entry);
+            if (count == offsets.length) {
+                moveEntries(segment, offsets, tags, count, cost);
+                count = 0;
+            }
+        }
+        moveEntries(segment, offsets, tags, count, cost);
+        log.removeOldestSegment();
+    }
+
+    private void moveEntries(byte[] segment, int[] offsets, int[] tags, int count, int cost) {
+        index.prefetchTags(tags, count);
+        for (int position = 0; position < count; position++) {
+            int entry = offsets[position];
             int credit = PackedEntry.getCredit(segment, entry) - cost;
             if (credit <= 0) {
-                removeEntry(tag);
+                removeEntry(tags[position]);
                 continue;
             }
+            int size = PackedEntry.getSize(segment, entry);
             int location = log.allocate(size);
             byte[] newSegment = Objects.requireNonNull(log.peekSegment(location));
             System.arraycopy(segment, entry, newSegment, EntryLog.getOffset(location), size);
             PackedEntry.setCredit(newSegment, EntryLog.getOffset(location), credit);
-            index.putLocation(tag, location);
+            index.putLocation(tags[position], location);
         }
-        log.removeOldestSegment();
     }
 
     private void releaseLocation(int location) {
