@@ -11,6 +11,7 @@ final class CacheMetrics {
     final Counter scannedVertices;
     final Counter syncs;
     final Counter streamBytes;
+    final Counter changes;
     final Counter restarts;
 
     CacheMetrics(MeterRegistry registry) {
@@ -21,6 +22,7 @@ final class CacheMetrics {
                 register(registry, "scanned.vertices", "Vertices that the front cache examined to load its filters");
         syncs = register(registry, "syncs", "Calls for the change streams of a storage node");
         streamBytes = register(registry, "stream.bytes", "Bytes of change events received");
+        changes = register(registry, "changes", "Changes of cached rows and lists that the front cache received");
         restarts = register(registry, "restarts", "Times that the cache of a partition started empty");
     }
 

@@ -59,6 +59,7 @@ final class CacheUpdater {
     private final CacheOptions options;
     private final ChangeDecoder decoder;
     private final EventBatch batch;
+    private final ChangeCost changeCost;
     private final long retention;
 
     /** A transaction that changes no cached key has no object. */
@@ -71,8 +72,13 @@ final class CacheUpdater {
     private long lastPurgeTimestamp;
     private long stableTimestamp = Long.MAX_VALUE;
 
-    /** The updaters of one loop share {@code batch}. */
-    CacheUpdater(PartitionCache cache, StreamMethods.ListLayout layout, CacheOptions options, EventBatch batch) {
+    /** The updaters of one loop share {@code batch} and {@code changeCost}. */
+    CacheUpdater(
+            PartitionCache cache,
+            StreamMethods.ListLayout layout,
+            CacheOptions options,
+            EventBatch batch,
+            ChangeCost changeCost) {
         this.cache = cache;
         this.layout = layout;
         this.table = cache.table;
@@ -81,6 +87,7 @@ final class CacheUpdater {
         this.filters = new FilterUpdater(cache, decoder);
         this.interest = new InterestTracker(cache);
         this.batch = batch;
+        this.changeCost = changeCost;
         this.retention = Timestamps.fromNanos(options.retention().toNanos());
     }
 
@@ -98,7 +105,7 @@ final class CacheUpdater {
             table.removeEntry(tags.readInt());
         }
         filters.resumeSets(point, missed);
-        CacheUpdater next = new CacheUpdater(cache, layout, options, batch);
+        CacheUpdater next = new CacheUpdater(cache, layout, options, batch, changeCost);
         next.declinedTags.addAll(declinedTags);
         return next;
     }
@@ -259,7 +266,8 @@ final class CacheUpdater {
             table.removeEntry(tag);
             return;
         }
-        boolean hasCredit = isRow || CachedLists.tryChargeChange(value.array, list);
+        int cost = changeCost.chargeChange(value.end - value.start);
+        boolean hasCredit = isRow || CachedLists.tryChargeChange(value.array, list, cost);
         if (hasCredit && !isRow && value.isPacked && CachedLists.ignoresChange(value.array, list, change)) {
             return;
         }
@@ -269,7 +277,11 @@ final class CacheUpdater {
             return;
         }
         CacheEntry state = entry.state;
-        if (isRow && state.isReady() && --entry.credit <= 0) {
+        boolean isChargedRow = isRow && state.isReady();
+        if (isChargedRow) {
+            entry.credit -= cost;
+        }
+        if (isChargedRow && entry.credit <= 0) {
             declineEntry(entry);
         } else if (!hasCredit) {
             putEntry(entry, declineList(entry, state, change.scope()));

@@ -137,13 +137,13 @@ final class CachedLists {
         Credits.addHit(array, list + CREDIT_OFFSET);
     }
 
-    /** Takes the cost of a change from the {@link Credits} of the list. Returns false if it has none left. */
-    static boolean tryChargeChange(byte[] array, int list) {
+    /** Takes the {@code cost} of a change from the {@link Credits} of the list. Returns false if it has none left. */
+    static boolean tryChargeChange(byte[] array, int list, int cost) {
         if (isEmpty(array, list)) {
             return true;
         }
         int credit = array[list + CREDIT_OFFSET];
-        array[list + CREDIT_OFFSET] = (byte) Math.max(0, credit - 1);
+        array[list + CREDIT_OFFSET] = (byte) Math.max(0, credit - cost);
         return credit > 0;
     }
 

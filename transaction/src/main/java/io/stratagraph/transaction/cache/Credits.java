@@ -10,7 +10,7 @@ final class Credits {
     static final int MAX = Byte.MAX_VALUE;
     static final int INITIAL = 32;
 
-    /** A change costs 1. A hit saves about as much time as this many of them take. A read that precedes a new base counts as one. */
+    /** A hit is worth this many changes at the lowest {@link ChangeCost}. A read that precedes a new base counts as one. */
     static final int HIT_GAIN = 16;
 
     /** The cost of a pass of eviction. */

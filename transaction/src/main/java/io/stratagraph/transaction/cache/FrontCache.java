@@ -36,6 +36,7 @@ public final class FrontCache implements AutoCloseable {
     private final List<LaneReader> readers = new CopyOnWriteArrayList<>();
     private final Cancellable timer;
     private final Cancellable filterTimer;
+    private final Cancellable costTimer;
     private long lastTickTimestamp;
     private boolean isFetchingTimestamp;
 
@@ -52,6 +53,8 @@ public final class FrontCache implements AutoCloseable {
         this.filters = new FilterSelector(options);
         this.filterLoader = new FilterLoader(runtime, view, batcher, streams, filters, options, metrics);
         this.filterTimer = loop.scheduleRepeating(FilterSelector.PERIOD_NANOS, filters::endPeriod);
+        this.costTimer = loop.scheduleRepeating(
+                ChangeCost.PERIOD_NANOS, () -> metrics.changes.increment(streams.changeCost.endPeriod()));
         this.timer = loop.scheduleRepeating(TICK_NANOS, this::tick);
         Gauge.builder("stratagraph.front.cache.bytes", streams, StreamClient::getUsedBytes)
                 .description("Memory that the entries of the front cache use")
@@ -83,6 +86,7 @@ public final class FrontCache implements AutoCloseable {
         loop.execute(() -> {
             timer.cancel();
             filterTimer.cancel();
+            costTimer.cancel();
             view.close();
         });
     }

@@ -38,6 +38,7 @@ final class StreamClient {
     private static final int MAX_OPEN_CALL_COUNT = 8;
 
     final ReadSections sections = new ReadSections();
+    final ChangeCost changeCost = new ChangeCost();
     private final NodeRuntime runtime;
     private final EventLoop loop;
     private final ClusterView view;
@@ -139,7 +140,11 @@ final class StreamClient {
                     partition,
                     slots,
                     layout -> new CacheUpdater(
-                            new PartitionCache(epoch, names, capacityBytes, sections), layout, options, eventBatch));
+                            new PartitionCache(epoch, names, capacityBytes, sections),
+                            layout,
+                            options,
+                            eventBatch,
+                            changeCost));
             subscription.lastSuccessNanos = loop.getNanos();
             subscriptions.put(partition, subscription);
             enqueueSync(subscription);

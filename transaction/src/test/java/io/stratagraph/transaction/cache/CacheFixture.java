@@ -34,6 +34,7 @@ final class CacheFixture {
 
     final NameTable names = new NameTable();
     final ReadSections sections = new ReadSections();
+    final ChangeCost changeCost = new ChangeCost();
     final PartitionCache cache;
     final CacheUpdater updater;
     final FilterSelector filters;
@@ -45,7 +46,7 @@ final class CacheFixture {
         this.filters = new FilterSelector(options);
         this.cache = new PartitionCache(0, names, options.capacityBytes(), sections);
         StreamMethods.ListLayout layout = new StreamMethods.ListLayout(List.of(new EdgeOrder(LABEL, KEY)), List.of());
-        this.updater = new CacheUpdater(cache, layout, options, new EventBatch());
+        this.updater = new CacheUpdater(cache, layout, options, new EventBatch(), changeCost);
         updater.setNames(PARTITION_NAMES);
     }
 
@@ -77,14 +78,19 @@ final class CacheFixture {
     }
 
     void lock(long transactionId, long minCommitTimestamp, Mutation... mutations) {
-        applyEvent(ChangeEvents.LOCKED, transactionId, minCommitTimestamp, mutations);
+        applyEvent(0, ChangeEvents.LOCKED, transactionId, minCommitTimestamp, mutations);
     }
 
     void release(long transactionId, long commitTimestamp) {
-        applyEvent(ChangeEvents.RELEASED, transactionId, commitTimestamp);
+        applyEvent(0, ChangeEvents.RELEASED, transactionId, commitTimestamp);
     }
 
-    private void applyEvent(int type, long transactionId, long timestamp, Mutation... mutations) {
+    /** Delivers a lock that precedes the reader's position, as the second of two overlapping responses does. */
+    void repeatLock(long transactionId, long minCommitTimestamp, Mutation... mutations) {
+        applyEvent(1, ChangeEvents.LOCKED, transactionId, minCommitTimestamp, mutations);
+    }
+
+    private void applyEvent(long readerPosition, int type, long transactionId, long timestamp, Mutation... mutations) {
         ByteWriter events = new ByteWriter();
         ChangeEvents.Writer writer = new ChangeEvents.Writer(events, 0, 0);
         writer.beginEvent(type, 0, transactionId, timestamp);
@@ -93,7 +99,8 @@ final class CacheFixture {
         }
         writer.endEvent(type);
         updater.applyEvents(
-                new StreamMethods.Events(1, false, 0, 1, events.toByteArray(), 0, 0, 0, null, null, null), 0);
+                new StreamMethods.Events(1, false, 0, 1, events.toByteArray(), 0, 0, 0, null, null, null),
+                readerPosition);
     }
 
     void close(long timestamp) {

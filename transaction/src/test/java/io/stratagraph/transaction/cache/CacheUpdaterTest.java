@@ -30,6 +30,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Events, fills and lookups on the cache of one partition, without a cluster. */
@@ -192,6 +193,35 @@ class CacheUpdaterTest {
         assertThat(lookUpRow(VERTEX, fixture.cache.getClosedTimestamp())).isEqualTo(Outcome.UNUSABLE);
         fixture.mergeThrough(Timestamps.fromMillis(61_000));
         assertThat(fixture.cache.table.getEntryBytes()).isZero();
+    }
+
+    @Test
+    void skipsTheEventsBeforeItsPosition() {
+        fillRow(VERTEX);
+        commit(11, setValue(KEY, 1L));
+
+        fixture.repeatLock(11, 11, setValue(KEY, 1L));
+
+        assertThat(readValue(11)).isEqualTo(1L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, HIT", "true, UNUSABLE"})
+    void declinesARowWithFewHitsPerChangeOnlyWhileChangesExceedTheirLimit(boolean exceedsLimit, Outcome expected) {
+        for (int period = 0; period < 10; period++) {
+            fixture.changeCost.chargeChange(exceedsLimit ? Integer.MAX_VALUE : 0);
+            fixture.changeCost.endPeriod();
+        }
+        fillRow(VERTEX);
+
+        for (long timestamp = 11; timestamp < 1_000; timestamp++) {
+            commit(timestamp, setValue(KEY, timestamp));
+            if (timestamp % Credits.HIT_GAIN == 0) {
+                lookUpRow(VERTEX, timestamp);
+            }
+        }
+
+        assertThat(lookUpRow(VERTEX, 999)).isEqualTo(expected);
     }
 
     @Test
