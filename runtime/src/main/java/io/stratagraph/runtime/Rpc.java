@@ -43,6 +43,11 @@ public interface Rpc {
     /** Reports a finished request of a client, so that the send interval does not delay requests that never overlap. */
     default void recordClientRequest(long durationNanos) {}
 
+    /** Returns whether the node's first loop reads all responses, and hands them to the other loops. */
+    default boolean hasSingleSocketLoop() {
+        return false;
+    }
+
     /** Directs this node's requests for {@code partition} to this loop. The first loop gets those of an unbound partition. */
     void bindPartition(int partition);
 

@@ -67,8 +67,11 @@ public final class LoopGroup implements AutoCloseable {
     }
 
     List<NettyLoop> listSocketLoops() {
-        List<NettyLoop> workers = listWorkerLoops();
-        return workers.subList(0, Math.ceilDiv(workers.size(), LOOPS_PER_SOCKET_LOOP));
+        return listWorkerLoops().subList(0, countSocketLoops());
+    }
+
+    int countSocketLoops() {
+        return Math.ceilDiv(loops.size() - getFirstWorkerIndex(), LOOPS_PER_SOCKET_LOOP);
     }
 
     /** Returns a clock that advances by the mean CPU time of the threads that run the loops. */
@@ -90,7 +93,11 @@ public final class LoopGroup implements AutoCloseable {
     }
 
     private List<NettyLoop> listWorkerLoops() {
-        return loops.subList(isStateful && loops.size() > 1 ? 1 : 0, loops.size());
+        return loops.subList(getFirstWorkerIndex(), loops.size());
+    }
+
+    private int getFirstWorkerIndex() {
+        return isStateful && loops.size() > 1 ? 1 : 0;
     }
 
     private final class LoadSampler implements Runnable {

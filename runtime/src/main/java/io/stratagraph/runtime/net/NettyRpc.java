@@ -97,6 +97,11 @@ public final class NettyRpc implements Rpc {
     }
 
     @Override
+    public boolean hasSingleSocketLoop() {
+        return transport.loops.countSocketLoops() == 1;
+    }
+
+    @Override
     public void bindPartition(int partition) {
         transport.bindPartition(partition, loopIndex);
     }

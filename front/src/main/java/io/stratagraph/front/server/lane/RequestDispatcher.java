@@ -87,6 +87,9 @@ public final class RequestDispatcher {
     /** Null until the first request, since the other lanes do not exist before. */
     private @Nullable LaneSelector laneSelector;
 
+    /** The requests of this lane's connections that are in progress on other lanes. */
+    private int forwardedRequestCount;
+
     public RequestDispatcher(
             NodeRuntime runtime,
             TransactionManager transactions,
@@ -242,8 +245,11 @@ public final class RequestDispatcher {
                     loop.getNanos());
         }
         long nowNanos = loop.getNanos();
+        // An application's frequent requests match templates. Other queries may be long, and keep their own lanes.
+        boolean prefersFirstLane = compiler.isFromTemplate() && rpc.hasSingleSocketLoop();
         new SessionlessRequest(connection, login, compiler, responder, nowNanos)
-                .startOnLane(laneSelector.selectLane(nowNanos, loop.getRandom()));
+                .startOnLane(laneSelector.selectLane(
+                        nowNanos, loop.getRandom(), prefersFirstLane, getForegroundCount() + forwardedRequestCount));
     }
 
     /** Cancels this lane's queries from {@code channel}, including those that the calling thread has passed to it. Thread-safe. */
@@ -364,6 +370,7 @@ public final class RequestDispatcher {
         private final Responder responder;
         private final long arrivalNanos;
         private int laneIndex;
+        private boolean isForwarded;
         private boolean hasMoved;
 
         SessionlessRequest(
@@ -388,10 +395,12 @@ public final class RequestDispatcher {
             RequestDispatcher runner = connection.getAllLanes().get(laneIndex).dispatcher();
             RequestSource source = connection.getSource(runner);
             connection.changeRequestCount(1);
-            if (runner.equals(RequestDispatcher.this)) {
+            isForwarded = !runner.equals(RequestDispatcher.this);
+            if (!isForwarded) {
                 runQuery(runner, source, responder, Runnable::run);
             } else {
                 metrics.recordForwarding();
+                forwardedRequestCount++;
                 Responder forwarder = new ForwardingResponder(responder, loop);
                 runner.loop.execute(() -> runQuery(runner, source, forwarder, loop));
             }
@@ -430,6 +439,9 @@ public final class RequestDispatcher {
         }
 
         private void finishRun(@Nullable ClientError error, @Nullable Throwable failure) {
+            if (isForwarded) {
+                forwardedRequestCount--;
+            }
             if (failure instanceof ForeignVertexException foreign) {
                 hasMoved = true;
                 startOnLane(getOwnerIndex(foreign.getSlot()));

@@ -28,6 +28,7 @@ public final class RequestCompiler {
     private @Nullable Query query;
     private @Nullable RequestOptions options;
     private @Nullable Compilation compilation;
+    private boolean isFromTemplate;
 
     /** Why {@link #compileAhead} stopped. Parsing changes the bytecode, so it cannot be repeated. */
     private @Nullable StratagraphException failure;
@@ -43,6 +44,11 @@ public final class RequestCompiler {
         this.query = query;
         this.options = options;
         this.compilation = new Compilation.Planned(plan);
+        this.isFromTemplate = true;
+    }
+
+    public boolean isFromTemplate() {
+        return isFromTemplate;
     }
 
     public WireRequest getMessage() {

@@ -8,6 +8,9 @@ import java.util.random.RandomGenerator;
 /**
  * Chooses the lane for each request that one lane receives. That is the lane itself, unless it is busy and others are less so, as when
  * a client has few connections. It then passes on the share of its requests that evens the load. Confined to its lane's loop.
+ *
+ * <p>Under light load, short requests go to the first lane instead. That lane reads the RPC sockets, so a request there needs two
+ * hand-overs in all, and not one for each response. See journal/decisions/light-load.md.
  */
 public final class LaneSelector {
     static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -17,6 +20,12 @@ public final class LaneSelector {
 
     /** Smaller differences in utilization are noise. */
     static final double TOLERANCE = 0.08;
+
+    /** Above this utilization, requests would wait longer for the first lane than for their hand-overs. */
+    static final double MAX_FIRST_LANE_UTILIZATION = 0.25;
+
+    /** Bounds the part of a burst that the first lane gets before a window has measured it. */
+    static final int MAX_LIGHT_REQUEST_COUNT = 4;
 
     /** The part of an imbalance that one window corrects. */
     private static final double GAIN = 0.5;
@@ -32,6 +41,7 @@ public final class LaneSelector {
     private final double[] shares;
 
     private double forwardedShare;
+    private double firstLaneUtilization;
     private long windowStartNanos;
 
     /** {@code busyNanosByLane} takes the index of a lane, and returns how long it has worked in all. */
@@ -44,11 +54,21 @@ public final class LaneSelector {
         Arrays.setAll(startBusyNanos, busyNanosByLane);
     }
 
-    /** Returns the index of the lane for the next request. */
-    public int selectLane(long nowNanos, RandomGenerator random) {
+    /**
+     * Returns the index of the lane for the next request.
+     *
+     * @param prefersFirstLane whether the request is probably short, and has fewer hand-overs on the first lane
+     * @param requestCount the requests in progress that this lane runs or has passed on
+     */
+    public int selectLane(long nowNanos, RandomGenerator random, boolean prefersFirstLane, int requestCount) {
         if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
             adjustShares(nowNanos - windowStartNanos);
             windowStartNanos = nowNanos;
+        }
+        if (prefersFirstLane
+                && requestCount < MAX_LIGHT_REQUEST_COUNT
+                && firstLaneUtilization < MAX_FIRST_LANE_UTILIZATION) {
+            return 0;
         }
         if (forwardedShare > 0) {
             double point = random.nextDouble();
@@ -83,6 +103,10 @@ public final class LaneSelector {
     private double measureUtilization(int index, long windowNanos) {
         long startNanos = startBusyNanos[index];
         startBusyNanos[index] = busyNanosByLane.applyAsLong(index);
-        return (double) (startBusyNanos[index] - startNanos) / windowNanos;
+        double utilization = (double) (startBusyNanos[index] - startNanos) / windowNanos;
+        if (index == 0) {
+            firstLaneUtilization = utilization;
+        }
+        return utilization;
     }
 }

@@ -21,6 +21,8 @@ class LaneSelectorTest {
             .toList();
     private long nowNanos;
     private int forwardedCount;
+    private boolean prefersFirstLane;
+    private int requestCount;
 
     @ParameterizedTest
     @CsvSource({"3, 0, 0, 0", "1.5, 1.5, 0, 0", "1.1, 0.8, 0.8, 0.3"})
@@ -49,6 +51,36 @@ class LaneSelectorTest {
         assertThat(forwardedCount).isZero();
     }
 
+    @Test
+    void runsLightLoadOnTheFirstLane() {
+        prefersFirstLane = true;
+
+        double[] utilizations = runWindows(10, 0.05, 0.05, 0.05, 0.05);
+
+        assertThat(Arrays.stream(utilizations).skip(1).sum()).isZero();
+    }
+
+    @Test
+    void keepsRequestsWhileTheFirstLaneIsBusy() {
+        prefersFirstLane = true;
+        runWindows(1, 0.3, 0.05, 0.05, 0.05);
+        forwardedCount = 0;
+
+        runWindows(10, 0.3, 0.05, 0.05, 0.05);
+
+        assertThat(forwardedCount).isZero();
+    }
+
+    @Test
+    void keepsBurstThatNoWindowHasMeasured() {
+        prefersFirstLane = true;
+        requestCount = LaneSelector.MAX_LIGHT_REQUEST_COUNT;
+
+        runWindows(1, 0, 1, 1, 1);
+
+        assertThat(forwardedCount).isZero();
+    }
+
     /** Each element of {@code loads} is the work that arrives at one lane, in cores. Returns each lane's work in the last window. */
     private double[] runWindows(int windowCount, double... loads) {
         double[] utilizations = new double[LANE_COUNT];
@@ -56,7 +88,7 @@ class LaneSelectorTest {
             Arrays.fill(utilizations, 0);
             for (int source = 0; source < LANE_COUNT; source++) {
                 for (int request = 0; request < loads[source] * REQUESTS_PER_WINDOW; request++) {
-                    int target = selectors.get(source).selectLane(nowNanos, random);
+                    int target = selectors.get(source).selectLane(nowNanos, random, prefersFirstLane, requestCount);
                     utilizations[target] += 1.0 / REQUESTS_PER_WINDOW;
                     forwardedCount += target == source ? 0 : 1;
                 }
