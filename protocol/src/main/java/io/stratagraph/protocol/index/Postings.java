@@ -1,6 +1,7 @@
 package io.stratagraph.protocol.index;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.IdList;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.graph.IndexedEdges;
@@ -33,6 +34,11 @@ public final class Postings {
     public static ElementId getVertexId(byte[] posting) {
         int keyLength = IndexKeys.getKeyLength(posting);
         return ElementId.CODEC.decode(new ByteReader(posting, keyLength, posting.length - keyLength));
+    }
+
+    /** Appends {@link #getVertexId} to {@code ids}. */
+    public static void addVertexId(byte[] posting, IdList ids) {
+        ids.addEncoded(posting, IndexKeys.getKeyLength(posting));
     }
 
     /** Returns the id that clients see for the element of a posting of {@code index}. */

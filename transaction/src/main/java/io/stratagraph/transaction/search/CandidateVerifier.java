@@ -1,6 +1,7 @@
 package io.stratagraph.transaction.search;
 
-import io.stratagraph.model.ElementId;
+import io.stratagraph.model.IdList;
+import io.stratagraph.model.IdSet;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
@@ -9,10 +10,7 @@ import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.protocol.index.Postings;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -40,9 +38,6 @@ final class CandidateVerifier {
 
     /** The candidates whose vertices the last read did not reach. */
     private List<byte[]> remainder = List.of();
-
-    /** Per vertex of one read, so that a text with many candidates is split once. */
-    private final Map<ElementId, byte[]> firstKeys = new HashMap<>();
 
     CandidateVerifier(
             VertexReader reader,
@@ -80,26 +75,39 @@ final class CandidateVerifier {
 
     private CompletableFuture<List<VertexRecord>> verifyPostings(List<byte[]> postings, boolean readsAll) {
         // Even without postings, the reader ends a search that is past its deadline.
-        List<ElementId> ids = postings.stream().map(Postings::getVertexId).toList();
-        List<ElementId> distinctIds = List.copyOf(new LinkedHashSet<>(ids));
-        return reader.readVertices(distinctIds, query, readsAll).thenApply(vertices -> {
-            Map<ElementId, @Nullable VertexRecord> verticesById = HashMap.newHashMap(vertices.size());
-            for (int i = 0; i < vertices.size(); i++) {
-                verticesById.put(distinctIds.get(i), vertices.get(i));
+        IdList ids = new IdList(postings.size());
+        IdSet distinctIds = new IdSet(postings.size());
+        int[] vertexIndexes = new int[postings.size()];
+        for (int i = 0; i < vertexIndexes.length; i++) {
+            Postings.addVertexId(postings.get(i), ids);
+            vertexIndexes[i] = distinctIds.addId(ids, i);
+        }
+        return reader.readVertices(distinctIds.getMembers(), query, readsAll)
+                .thenApply(vertices -> acceptPostings(postings, vertexIndexes, vertices));
+    }
+
+    /** {@code vertexIndexes} has the index of each posting's vertex. The postings from the first whose index is past {@code vertices} remain. */
+    private List<VertexRecord> acceptPostings(
+            List<byte[]> postings, int[] vertexIndexes, List<@Nullable VertexRecord> vertices) {
+        // A text with many candidates is split once.
+        byte[][] firstKeys = new byte[vertices.size()][];
+        List<VertexRecord> accepted = new ArrayList<>(firstKeys.length);
+        int count = 0;
+        for (; count < vertexIndexes.length && vertexIndexes[count] < firstKeys.length; count++) {
+            int vertexIndex = vertexIndexes[count];
+            VertexRecord vertex = vertices.get(vertexIndex);
+            if (vertex == null) {
+                continue;
             }
-            int readCount =
-                    vertices.size() == distinctIds.size() ? ids.size() : ids.indexOf(distinctIds.get(vertices.size()));
-            remainder = List.copyOf(postings.subList(readCount, postings.size()));
-            List<VertexRecord> accepted = new ArrayList<>(vertices.size());
-            for (int i = 0; i < readCount; i++) {
-                VertexRecord vertex = verticesById.get(ids.get(i));
-                if (vertex != null && isFirstPosting(postings.get(i), vertex) && termCondition.test(vertex)) {
-                    accepted.add(vertex);
-                }
+            if (firstKeys[vertexIndex] == null) {
+                firstKeys[vertexIndex] = findFirstKey(vertex);
             }
-            firstKeys.clear();
-            return accepted;
-        });
+            if (startsWithKey(postings.get(count), firstKeys[vertexIndex]) && termCondition.test(vertex)) {
+                accepted.add(vertex);
+            }
+        }
+        remainder = count == postings.size() ? List.of() : List.copyOf(postings.subList(count, postings.size()));
+        return accepted;
     }
 
     private List<byte[]> selectMatchingValues(List<byte[]> postings) {
@@ -112,8 +120,7 @@ final class CandidateVerifier {
         return postings.stream().filter(keyCondition).toList();
     }
 
-    private boolean isFirstPosting(byte[] posting, VertexRecord vertex) {
-        byte[] key = firstKeys.computeIfAbsent(vertex.id(), _ -> findFirstKey(vertex));
+    private static boolean startsWithKey(byte[] posting, byte[] key) {
         return key.length > 0 && Arrays.mismatch(key, posting) == key.length;
     }
 

@@ -16,7 +16,6 @@ import io.stratagraph.transaction.search.IndexScan.Shape;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the indexes and key ranges that can serve a search by property values. */
@@ -62,8 +61,9 @@ public final class SearchPlanner {
             }
         }
         options.sort(ScanOption.PREFERENCE);
-        ScanOption orderOption =
-                options.stream().filter(ScanOption::yieldsOrder).findFirst().orElse(null);
+        ScanOption orderOption = order == null
+                ? null
+                : options.stream().filter(ScanOption::yieldsOrder).findFirst().orElse(null);
         IndexScan orderScan = orderOption == null ? null : orderOption.scan();
         List<IndexScan> scans = listAlternatives(options, orderOption);
         if (orderScan != null || (!scans.isEmpty() && scans.getFirst().shape() != Shape.ALL_VALUES)) {
@@ -79,15 +79,17 @@ public final class SearchPlanner {
 
     /** Returns the scans of the sorted {@code options} besides {@code orderOption} that no other one makes useless. */
     private static List<IndexScan> listAlternatives(List<ScanOption> options, @Nullable ScanOption orderOption) {
-        List<ScanOption> kept = new ArrayList<>();
+        List<ScanOption> kept = new ArrayList<>(options.size());
+        List<IndexScan> scans = new ArrayList<>(options.size());
         for (ScanOption option : options) {
             if (!option.equals(orderOption)
                     && (orderOption == null || !orderOption.subsumes(option))
-                    && kept.stream().noneMatch(earlier -> earlier.subsumes(option))) {
+                    && (kept.isEmpty() || kept.stream().noneMatch(earlier -> earlier.subsumes(option)))) {
                 kept.add(option);
+                scans.add(option.scan());
             }
         }
-        return kept.stream().map(ScanOption::scan).collect(Collectors.toCollection(ArrayList::new));
+        return scans;
     }
 
     private static SearchPlan planOrder(

@@ -16,6 +16,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -103,7 +104,12 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
     @Nullable
     Object readLiteral(DataType type, int position) throws IOException {
         input = new ByteReader(input.getBuffer(), position, input.getPosition() + input.getRemaining() - position);
-        return readBareValue(type);
+        if (type != DataType.STRING) {
+            return readBareValue(type);
+        }
+        // The strings in the gaps of a template rarely recur, and would only evict names from the cache.
+        int length = readLength();
+        return new String(input.getBuffer(), input.skip(length), length, StandardCharsets.UTF_8);
     }
 
     int getPosition() {

@@ -297,6 +297,9 @@ public final class TraverserBatch {
 
     /** Returns the rows in [{@code start}, {@code end}). */
     public TraverserBatch sliceRows(int start, int end) {
+        if (ids != null && values.length == 0 && hasOnlyValues()) {
+            return ofIds(ids.selectRange(start, end));
+        }
         int[] rows = new int[end - start];
         Arrays.setAll(rows, index -> start + index);
         return selectRows(rows, rows.length);
