@@ -18,8 +18,8 @@ final class ChannelFile implements DiskFile {
     /** Small writes keep page cache folios small, so that a later sync of a few bytes touches little memory. */
     private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(16 << 10).asReadOnlyBuffer();
 
-    /** Preallocation syncs at this interval, so that it never queues much data ahead of another file's sync. */
-    private static final long PREALLOCATION_SYNC_BYTES = 4 << 20;
+    /** Preallocation syncs at this interval, so that it never queues much data ahead of another file's sync; see journal/decisions/disk-stalls.md. */
+    private static final long PREALLOCATION_SYNC_BYTES = 256 << 10;
 
     private final FileDisk disk;
     private final Path path;
