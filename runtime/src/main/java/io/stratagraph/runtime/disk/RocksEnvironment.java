@@ -9,11 +9,14 @@ import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.WriteBufferManager;
 
@@ -49,6 +52,12 @@ public final class RocksEnvironment implements AutoCloseable {
      */
     private static final int MAX_TOMBSTONE_RUN = 16_384;
 
+    private static final long DELETION_BYTES_PER_SECOND = 128 * MEBIBYTE;
+    private static final long DELETION_CHUNK_BYTES = 4 * MEBIBYTE;
+
+    /** While the obsolete table files exceed this share of a store's size, further ones are deleted at once. */
+    private static final double MAX_OBSOLETE_RATIO = 0.5;
+
     private final long memoryBytes;
     private final Duration erasurePeriod;
     private final Cache blockCache;
@@ -74,6 +83,9 @@ public final class RocksEnvironment implements AutoCloseable {
         Options options = createBaseOptions()
                 .setCreateIfMissing(true)
                 .setAvoidFlushDuringShutdown(true)
+                // Otherwise a loop that closes the last iterator of a version frees its write buffers and deletes its
+                // files.
+                .setAvoidUnnecessaryBlockingIO(true)
                 .setTableFormatConfig(new BlockBasedTableConfig()
                         .setBlockCache(blockCache)
                         .setBlockSize(BLOCK_BYTES)
@@ -107,6 +119,15 @@ public final class RocksEnvironment implements AutoCloseable {
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
                 .setKeepLogFileNum(2);
         return prefixLength > 0 ? options.useFixedLengthPrefixExtractor(prefixLength) : options;
+    }
+
+    /**
+     * Returns a manager for one store, which deletes obsolete table files in chunks. A file system that discards freed blocks would otherwise
+     * delay the log's syncs after each compaction; see journal/decisions/disk-stalls.md.
+     */
+    static SstFileManager createFileManager() throws RocksDBException {
+        return new SstFileManager(
+                Env.getDefault(), null, DELETION_BYTES_PER_SECOND, MAX_OBSOLETE_RATIO, DELETION_CHUNK_BYTES);
     }
 
     /** One thread needs minutes for the level-0 files of a bulk load, and each miss visits them all. Four cores have none to spare. */

@@ -26,6 +26,7 @@ import org.rocksdb.Options;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 import org.rocksdb.Status;
 import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
@@ -77,8 +78,9 @@ public final class RocksStore implements KeyValueStore {
 
         // memtable_insert_hint_per_batch must stay off: it can link a point key into the list of range tombstones.
         this.writeOptions = new WriteOptions().setDisableWAL(true);
-        try {
-            this.database = RocksDB.open(options, directory.toString());
+        // The options share the ownership of the file manager.
+        try (SstFileManager fileManager = RocksEnvironment.createFileManager()) {
+            this.database = RocksDB.open(options.setSstFileManager(fileManager), directory.toString());
             DurableFiles.syncPath(directory.resolve(".."));
         } catch (RocksDBException | IOException e) {
             throw context.reportError("open", directory, e);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.WriteBatch;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,8 +18,10 @@ import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -89,6 +90,42 @@ class RocksStoreTest {
         }
     }
 
+    /** Each table file is larger than a chunk of its deletion. The hard link stands for a copy of the directory. */
+    @Test
+    @Timeout(60)
+    void deletesObsoleteTableFilesAcrossARestartAndKeepsTheirHardLinksIntact(@TempDir Path root) throws Exception {
+        byte[] incompressibleValue = new byte[5 << 20];
+        new SplittableRandom(1).nextBytes(incompressibleValue);
+        Path directory = root.resolve("store");
+        Path link = root.resolve("link");
+        try (RocksEnvironment environment = new RocksEnvironment(256 << 20, Duration.ofDays(1))) {
+            RocksStore store = new RocksStore(directory, 0, environment, new InlineContext());
+            try {
+                for (int fileCount = 0; fileCount < RocksEnvironment.LEVEL0_FILE_COUNT; fileCount++) {
+                    // Files of one key would move to the last level without a compaction.
+                    store.write(new WriteBatch().put(VALUE, incompressibleValue).put(new byte[] {2}, VALUE));
+                    store.flush().join();
+                    if (fileCount == 0) {
+                        Files.createLink(link, listTableFiles(directory).getFirst());
+                    }
+                }
+                waitForOneTableFile(directory);
+            } finally {
+                store.release();
+            }
+            Files.write(directory.resolve("000001.sst.trash"), incompressibleValue);
+
+            RocksStore reopened = new RocksStore(directory, 0, environment, new InlineContext());
+            try {
+                waitForOneTableFile(directory);
+                assertThat(reopened.get(VALUE)).isEqualTo(incompressibleValue);
+            } finally {
+                reopened.release();
+            }
+        }
+        assertThat(Files.size(link)).isGreaterThan(incompressibleValue.length);
+    }
+
     /** Any other buffer makes the JDK allocate native memory for each probe. */
     @Test
     void probesTheDiskWithAnAlignedDirectBuffer() {
@@ -97,11 +134,23 @@ class RocksStoreTest {
     }
 
     private static void damageTableFile(Path directory) throws IOException {
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*.sst")) {
-            Path file = files.iterator().next();
-            byte[] content = Files.readAllBytes(file);
-            content[content.length / 2] ^= 1;
-            Files.write(file, content);
+        Path file = listTableFiles(directory).getFirst();
+        byte[] content = Files.readAllBytes(file);
+        content[content.length / 2] ^= 1;
+        Files.write(file, content);
+    }
+
+    private static void waitForOneTableFile(Path directory) throws IOException, InterruptedException {
+        while (listTableFiles(directory).size() != 1) {
+            Thread.sleep(10);
+        }
+    }
+
+    /** Includes the files that are being deleted. */
+    private static List<Path> listTableFiles(Path directory) throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.filter(file -> file.getFileName().toString().contains(".sst"))
+                    .toList();
         }
     }
 
