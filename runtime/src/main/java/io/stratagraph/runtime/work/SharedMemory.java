@@ -7,7 +7,7 @@ public final class SharedMemory {
     private final long totalBytes;
     private final AtomicLong freeBytes;
 
-    SharedMemory(long totalBytes) {
+    public SharedMemory(long totalBytes) {
         this.totalBytes = totalBytes;
         this.freeBytes = new AtomicLong(totalBytes);
     }

@@ -9,6 +9,7 @@ import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.cache.CacheTable;
 import io.stratagraph.runtime.cache.ReadCache;
+import io.stratagraph.runtime.work.SharedMemory;
 import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.storage.format.KeyLayout;
 import java.util.ArrayList;
@@ -26,12 +27,14 @@ import java.util.function.ToLongFunction;
 public final class GraphEngine {
     private static final long MIN_HISTORY_BYTES = 4L << 20;
     private static final long MAX_HISTORY_BYTES = 256L << 20;
+    private static final int CACHE_BYTES_PER_FILTER_BYTE = 64;
 
     private final EventLoop loop;
     private final KeyValueStore stateStore;
     private final DiskReadQueue diskReads;
     private final ReadCache cache;
     private final long historyBytes;
+    private final SharedMemory keyFilterMemory;
     /** Also read by the thread that collects metrics. */
     private final List<GraphStore> openStores = new CopyOnWriteArrayList<>();
 
@@ -41,14 +44,16 @@ public final class GraphEngine {
     private long closedMissCount;
     private long closedBlockingReadCount;
 
-    /** A quarter of {@code cacheBytes}, from 4 to 256 MiB, is for history; the rest is for the read cache. */
+    /** A quarter of {@code cacheBytes}, from 4 to 256 MiB, is for history, and a 64th for {@link KeyFilters}; the rest is for the read cache. */
     public GraphEngine(NodeRuntime runtime, KeyValueStore stateStore, long cacheBytes) {
         this.loop = runtime.getLoop();
         this.stateStore = stateStore;
         diskReads =
                 new DiskReadQueue(loop, stateStore, runtime.getLoopRuntimes().size());
         historyBytes = Math.clamp(cacheBytes / 4, MIN_HISTORY_BYTES, MAX_HISTORY_BYTES);
-        cache = new ReadCache(loop, cacheBytes - Math.min(historyBytes, cacheBytes / 4));
+        keyFilterMemory = new SharedMemory(cacheBytes / CACHE_BYTES_PER_FILTER_BYTE);
+        cache = new ReadCache(
+                loop, cacheBytes - Math.min(historyBytes, cacheBytes / 4) - keyFilterMemory.getTotalBytes());
         warmingBudget = new WarmingBudget(cache.getMainTable());
         registerMetrics(runtime.getMeterRegistry(), Tags.of("loop", String.valueOf(runtime.getLoopIndex())));
     }
@@ -113,6 +118,10 @@ public final class GraphEngine {
 
     long getHistoryBytesPerStore() {
         return historyBytes / Math.max(1, openStores.size());
+    }
+
+    SharedMemory getKeyFilterMemory() {
+        return keyFilterMemory;
     }
 
     WarmingBudget getWarmingBudget() {

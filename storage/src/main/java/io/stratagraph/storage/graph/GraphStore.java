@@ -97,7 +97,7 @@ public final class GraphStore implements AutoCloseable {
         EventLoop loop = engine.getLoop();
         KeyValueStore disk = engine.getStateStore();
         metadata = new StoredMetadata(layout);
-        store = new VersionedStore(disk, engine.getDiskReads(), layout, cache, metadata.readMaxTimestamp(disk));
+        store = new VersionedStore(engine, layout, cache, metadata.readMaxTimestamp(disk));
         wasOpenedEmpty = store.getMaxTimestamp() == 0;
         firstUncountedKey = metadata.readFirstUncountedKey(disk);
         names = new NameDictionary(metadata.readNames(disk), (name, token) -> metadata.writeName(store, name, token));
@@ -456,6 +456,9 @@ public final class GraphStore implements AutoCloseable {
     /** Only a leader serves reads, which decides what the cache loads and keeps. */
     public void setLeader(boolean leader) {
         warmer.setLeader(leader);
+        if (!leader && !cache.isStandby()) {
+            store.removeKeyFilters();
+        }
         cache.setStandby(!leader);
     }
 

@@ -13,7 +13,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link NeighborFilter}s of one partition. They spare the seek with which {@code mergeE} finds that a long list lacks a neighbor.
+ * {@link BloomFilter}s of the neighbors in long lists of one partition. They spare the seek with which {@code mergeE} finds that a long list lacks a neighbor.
  * A list gets one when its seeks have cost about as much as scanning it; see journal/decisions/neighbor-filters.md.
  *
  * <p>Invariant: a filter has every neighbor that its label has at any timestamp from its {@code floorTimestamp} on.
@@ -38,7 +38,7 @@ final class NeighborFilters {
         long floorTimestamp;
 
         @Nullable
-        NeighborFilter filter;
+        BloomFilter filter;
         /** While a scan runs, the neighbors of the changes since its start. */
         @Nullable
         LongArrayList changedNeighbors;
@@ -98,7 +98,7 @@ final class NeighborFilters {
             return;
         }
         if (list.filter != null) {
-            list.filter.addNeighbor(hashNeighbor(key));
+            list.filter.addHash(hashNeighbor(key));
             if (list.filter.isOverfull()) {
                 removeFilter(list);
             }
@@ -130,7 +130,7 @@ final class NeighborFilters {
     }
 
     /** Returns nothing if {@code range} has more than {@code maxCount} edges. */
-    private Optional<NeighborFilter> scanNeighbors(StoreView view, KeyRange range, int maxCount) {
+    private Optional<BloomFilter> scanNeighbors(StoreView view, KeyRange range, int maxCount) {
         LongArrayList hashes = new LongArrayList();
         try (EntryCursor cursor = Overlay.scan(view.disk(), view.openUnitOverlay(range), range, false)) {
             while (cursor.next()) {
@@ -140,12 +140,12 @@ final class NeighborFilters {
                 hashes.add(hashNeighbor(cursor.getKey()));
             }
         }
-        NeighborFilter filter = new NeighborFilter(2 * hashes.size() + EDGES_PER_SEEK);
-        hashes.forEach(filter::addNeighbor);
+        BloomFilter filter = new BloomFilter(2 * hashes.size() + EDGES_PER_SEEK);
+        hashes.forEach(filter::addHash);
         return Optional.of(filter);
     }
 
-    private void finishScan(TrackedList list, @Nullable NeighborFilter filter) {
+    private void finishScan(TrackedList list, @Nullable BloomFilter filter) {
         isScanning = false;
         LongArrayList changedNeighbors = list.changedNeighbors;
         list.changedNeighbors = null;
@@ -154,7 +154,7 @@ final class NeighborFilters {
             list.nextScanSeekCount = SEEK_COUNT_GROWTH * list.seekCount;
             return;
         }
-        changedNeighbors.forEach(filter::addNeighbor);
+        changedNeighbors.forEach(filter::addHash);
         list.filter = filter;
         byteCount += filter.getByteCount();
     }

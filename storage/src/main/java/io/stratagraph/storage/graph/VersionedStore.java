@@ -62,6 +62,7 @@ final class VersionedStore {
     private final HistoryFilter historyFilter = new HistoryFilter(log);
     private final HotLists hotLists = new HotLists(log);
     private final NeighborFilters neighborFilters;
+    private final KeyFilters keyFilters;
 
     /** The log is retained from this address on. */
     private long writtenAddress = log.getEndAddress();
@@ -77,10 +78,10 @@ final class VersionedStore {
     /** Snapshots below this are refused. {@code initialTimestamp <= floorTimestamp}. */
     private long floorTimestamp;
 
-    VersionedStore(
-            KeyValueStore disk, DiskReadQueue diskReads, KeyLayout layout, UnitCache cache, long initialTimestamp) {
-        this.disk = disk;
-        this.diskReads = diskReads;
+    VersionedStore(GraphEngine engine, KeyLayout layout, UnitCache cache, long initialTimestamp) {
+        this.disk = engine.getStateStore();
+        this.diskReads = engine.getDiskReads();
+        this.keyFilters = new KeyFilters(this, layout, engine.getKeyFilterMemory());
         this.layout = layout;
         this.cache = cache;
         this.loads = new UnitLoads(this, layout, diskReads);
@@ -99,6 +100,9 @@ final class VersionedStore {
         } else {
             log.append(layout.getBucket(key), UndoLog.NO_LABEL_SLOT, timestamp, key, before, after, null);
             if (layout.getSpaceOrdinal(key) == KeySpace.CLAIM.ordinal()) {
+                if (after != null) {
+                    keyFilters.addKey(key);
+                }
                 cache.updateValue(key, Slice.emptyIfNull(after));
                 loads.applyWrite(UnitKind.VALUE, Slice.of(key), key, after);
             }
@@ -119,6 +123,9 @@ final class VersionedStore {
                 UnwrittenRows.isLong(after) ? Slice.EMPTY.array() : after,
                 delta);
         unwrittenRows.update(key, after, log.getEndAddress());
+        if (delta == null && after != null) {
+            keyFilters.addKey(key);
+        }
         if (delta == null || RowDelta.removesKey(delta)) {
             historyFilter.recordStructuralChange(bucket, timestamp);
         }
@@ -162,22 +169,37 @@ final class VersionedStore {
         if (held != null && kind == UnitKind.HEAD) {
             historyFilter.recordHeadLoad(layout.getHeader(key.array()), Slice.of(held));
         }
-        return held == null ? cache.getAndRecordUse(key) : Slice.of(held);
+        Slice value = held == null ? cache.getAndRecordUse(key) : Slice.of(held);
+        return value == null && kind == UnitKind.VALUE && keyFilters.excludesKey(key) ? Slice.EMPTY : value;
     }
 
     /** Like {@link #findUnit}, for a row or claim of a commit, which looks it up several times. */
     @Nullable
     Slice findValue(Slice key) {
         countLookup();
-        Slice cached = cache.get(key);
+        Slice cached = findCachedValue(key);
         byte[] held = cached == null ? loads.findValue(UnitKind.VALUE, key) : null;
         return held == null ? cached : Slice.of(held);
     }
 
     /** Returns whether a row or claim is cached in full. */
     boolean isCached(Slice key) {
-        Slice cached = cache.get(key);
+        Slice cached = findCachedValue(key);
         return cached != null && !isStub(key, cached);
+    }
+
+    /** Caches that a filter excludes {@code key}, as a load would. The commit then needs no load even if the filter changes. */
+    private @Nullable Slice findCachedValue(Slice key) {
+        Slice cached = cache.get(key);
+        if (cached == null && keyFilters.excludesKey(key)) {
+            cache.offer(UnitKind.VALUE, key, Slice.EMPTY);
+            return Slice.EMPTY;
+        }
+        return cached;
+    }
+
+    void removeKeyFilters() {
+        keyFilters.removeFilters();
     }
 
     LoadedKeys createLoadedKeys() {
@@ -240,6 +262,9 @@ final class VersionedStore {
                     || load.workClass != WorkClass.BACKGROUND
                     || layout.getSpaceOrdinal(load.key) != KeySpace.CLAIM.ordinal()) {
                 cacheUnit(load.kind, load.key, value);
+            }
+            if (value.length == 0 && load.kind == UnitKind.VALUE && !isClosed) {
+                keyFilters.recordAbsentKey(load.key);
             }
             load.sortedLists.forEach(list -> cacheUnit(UnitKind.LIST, list.key(), list.value()));
         }
@@ -432,6 +457,7 @@ final class VersionedStore {
     /** Refuses all reads from now on, because the state store may be about to lose this graph. */
     void close() {
         isClosed = true;
+        keyFilters.removeFilters();
     }
 
     /** Throws {@code RETRYABLE} if {@code timestamp} is below the history floor. */

@@ -1,27 +1,23 @@
 package io.stratagraph.storage.graph;
 
-import io.stratagraph.model.ElementId;
 import it.unimi.dsi.fastutil.HashCommon;
 
-/**
- * A Bloom filter of the neighbors in one long list, by their {@link ElementId#getHash}. All bits of a neighbor are in one word.
- * Not thread-safe.
- */
-final class NeighborFilter {
-    /** At its capacity, about 3% of the absent neighbors pass. */
-    private static final int NEIGHBORS_PER_WORD = 8;
+/** A Bloom filter of 64-bit hashes. All bits of a hash are in one word. Not thread-safe. */
+final class BloomFilter {
+    /** At its capacity, about 3% of the absent hashes pass. */
+    private static final int HASHES_PER_WORD = 8;
 
-    private static final int BITS_PER_NEIGHBOR = 4;
+    private static final int BITS_PER_HASH = 4;
     private static final int BIT_INDEX_BITS = 6;
 
     private final long[] words;
     private int addedCount;
 
-    NeighborFilter(int capacity) {
-        words = new long[Math.ceilDiv(capacity, NEIGHBORS_PER_WORD)];
+    BloomFilter(int capacity) {
+        words = new long[Math.ceilDiv(capacity, HASHES_PER_WORD)];
     }
 
-    void addNeighbor(long hash) {
+    void addHash(long hash) {
         long mixed = HashCommon.murmurHash3(hash);
         words[getWordIndex(mixed)] |= computeMask(mixed);
         addedCount++;
@@ -32,8 +28,12 @@ final class NeighborFilter {
         return (~words[getWordIndex(mixed)] & computeMask(mixed)) == 0;
     }
 
+    int getAddedCount() {
+        return addedCount;
+    }
+
     boolean isOverfull() {
-        return addedCount > words.length * NEIGHBORS_PER_WORD;
+        return addedCount > words.length * HASHES_PER_WORD;
     }
 
     long getByteCount() {
@@ -46,7 +46,7 @@ final class NeighborFilter {
 
     private static long computeMask(long mixed) {
         long mask = 0;
-        for (int index = 0; index < BITS_PER_NEIGHBOR; index++) {
+        for (int index = 0; index < BITS_PER_HASH; index++) {
             mask |= 1L << (mixed >>> (index * BIT_INDEX_BITS));
         }
         return mask;
