@@ -108,7 +108,9 @@ public final class JvmOptions {
         } else {
             // Short pauses, and no page faults from a heap that keeps changing its size.
             options.add("-Xmn" + Math.clamp((estimateHeapBytes(overrides) >> 20) / 4, 1, MAX_YOUNG_MEBIBYTES) + "m");
-            options.addAll(List.of("-XX:MaxTenuringThreshold=2", "-XX:MaxHeapFreeRatio=100"));
+            // On a storage node, nearly all objects that survive two collections also survive the third.
+            options.add("-XX:MaxTenuringThreshold=" + (role == NodeRole.STORAGE ? 1 : 2));
+            options.add("-XX:MaxHeapFreeRatio=100");
             options.addAll(NO_UNLOADING_OPTIONS);
             if (role == NodeRole.STORAGE) {
                 // The JVM lowers this to the maximum heap size.
