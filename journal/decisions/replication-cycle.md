@@ -32,6 +32,28 @@ Unless stated, a figure is from one run on a host with a load average of 30 to 7
 | A period of up to 6 ms | Dropped without a timing. At 100,000/s on a quiet host the p99 of writes was already 28 ms of the allowed 30 |
 | One log writer for all loops | Not built. It would save an estimated 3% with three loops |
 
+## Aligning the loops of a node
+
+With two loops, a node syncs two logs on independent cycles. Several changes tried to share their fixed costs. **None was kept.**
+
+On a busy host, the CPU time of one variant ranged from 87 to 127 us per operation with the host's load, so alternating slices showed nothing. Three storage nodes therefore ran three variants
+at the same time, which rotated every second. A fit of the logarithm of each node's loop and disk CPU time separates the variant from the node and the slice. The errors are bootstrap standard errors over the slices.
+The cluster had 1 million edges, 90% writes and the front cache. The load average was about 90, so **this method gives no latency**, and a quiet host has smaller batches.
+
+| Change, against two loops on one thread | 11,000 operations/s, 102 slices | 5,000/s, 81 slices |
+| --- | --- | --- |
+| Two threads | +17.3% ± 0.6 | +19.5% ± 0.5 |
+| All loops sync at the multiples of one period, from a common phase | +1.0% ± 0.6 | |
+| And the syncs of one iteration complete together | +0.1% ± 0.5 | -0.4% ± 0.4 |
+| The same on two threads | | +21.0% ± 0.4 |
+| And one disk thread runs those syncs in turn | -1.7% ± 0.7 | -2.0% ± 0.4 |
+| A leader holds small prepares until it replicates, and validates them in a row | +0.7% ± 1.0 | -0.5% ± 0.6, with the next row |
+| A follower does not preload the rows of a prepare | -0.2% ± 0.5 | |
+| [Key filters](key-filters.md), for comparison | -5.4% ± 0.6 | -4.0% ± 0.4 |
+
+I expected aligned syncs to save a tenth, as the shared log of an earlier prototype did. They saved 5 to 15% of the loop's wake-ups, and no CPU time. Running them in turn gains under 1% of an operation,
+but makes each commit wait for two syncs, and one slow sync delays the other log. The commit "Try aligned syncs and held prepares" has all variants but that one.
+
 ## Bulk loads
 
 A load of 2 million edges into a new cluster took 1.6 to 1.9 times as long as with 0.1.0. Write-back now sorts by key header and keeps

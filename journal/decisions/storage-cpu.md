@@ -47,6 +47,15 @@ faults in its host. `-XX:+AlwaysPreTouch` was not timed. At that rate it would a
 local cluster resident. A thread now calls `madvise(MADV_POPULATE_WRITE)` for a 48th of the heap beyond each generation. Only the first run on a machine meets
 pages that its host has never mapped, and that run was the old version's, so the table does not isolate this gain.
 
+A young pause is mostly the copying of objects that live for many seconds. Three nodes of one cluster ran with different thresholds at the same time, at 9,000 writes/s with a young generation of 531 MiB.
+The figures are over 16 collections of one run. The host was overloaded, so only the bytes are reliable.
+
+| `MaxTenuringThreshold` | Copied per pause, MB | Promoted per pause, MB | Median pause, ms |
+| --- | --- | --- | --- |
+| 2 | 27.5 | 6.9 | 22.6 |
+| **1** | 20.0 | 7.5 | 20.8 |
+| 0 | 14.9 | 15.2 | 19.2 |
+
 ### Compile time
 
 CPU seconds of the compilers per storage node, over a bulk load and 40 s of traffic without a warm-up, with two lanes. All nodes had the options.
