@@ -11,6 +11,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -111,14 +112,23 @@ public final class FileDisk implements Disk {
     }
 
     CompletableFuture<Void> runBlocking(String operation, Path path, IoAction action) {
-        return context.runBlocking(() -> {
+        return context.runBlocking(reportErrors(operation, path, action));
+    }
+
+    /** See {@link DiskContext#runSync}. */
+    CompletableFuture<Void> runSync(Path path, IoAction action) {
+        return context.runSync(reportErrors("write", path, action));
+    }
+
+    private Callable<Void> reportErrors(String operation, Path path, IoAction action) {
+        return () -> {
             try {
                 action.run();
                 return null;
             } catch (IOException e) {
                 throw context.reportError(operation, path, e);
             }
-        });
+        };
     }
 
     private Path resolvePath(String name) {

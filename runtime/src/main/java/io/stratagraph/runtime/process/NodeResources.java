@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 record NodeResources(
         LoopGroup loops,
         RpcTransport transport,
+        SyncBatcher syncs,
         @Nullable DataDirectory dataDirectory,
         boolean isStateful,
         List<NettyRuntime> runtimes) {}
