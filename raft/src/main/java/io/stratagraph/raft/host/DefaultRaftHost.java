@@ -94,7 +94,6 @@ public final class DefaultRaftHost implements RaftHost {
         // Of several loops, one runs only the metadata partition.
         this.pacer = new ReplicationPacer(
                 loop,
-                nodeName,
                 Math.max(1, runtime.getLoopRuntimes().size() - 1),
                 rpc::getSendIntervalNanos,
                 this::scheduleFlush);

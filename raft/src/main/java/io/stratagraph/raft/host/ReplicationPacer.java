@@ -13,24 +13,19 @@ import org.jspecify.annotations.Nullable;
  * causes. The period grows with the rate of writes, and is at least the transport's
  * send interval. See journal/decisions/replication-cycle.md.
  *
- * <p>Syncs are due at the multiples of the period, from a phase that all loops of the node have in common. Their syncs then complete together,
- * and their messages share frames.
- *
  * <p>After an idle time, a burst of syncs is not delayed, and the appends leave as each one starts.
  */
 final class ReplicationPacer {
     private static final long MIN_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     /**
-     * Under light load latency counts, and under heavy load the CPU time of the node. This period applies while
-     * all of its logs grow by more than {@link #BUSY_BYTES_PER_SECOND}. It is a multiple of the minimum, so loops that disagree still share syncs.
+     * Under light load latency counts, and under heavy load the CPU time of the node. The period is therefore proportional to
+     * the growth of all of its logs, and reaches its maximum at {@link #BUSY_BYTES_PER_SECOND}.
      */
     private static final long BUSY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
-    /** About 7,000 small prepares with their decisions. */
-    private static final double BUSY_BYTES_PER_SECOND = 1_050_000;
-
-    private static final long PERIOD_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    /** About 10,000 small prepares with their decisions. */
+    private static final double BUSY_BYTES_PER_SECOND = 1_500_000;
 
     private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -41,11 +36,7 @@ final class ReplicationPacer {
 
     private static final long MAX_BACKLOG_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    /** The fractional part, in 32 bits. Its multiples spread the phases of nodes with consecutive names evenly. */
-    private static final int GOLDEN_RATIO = 0x9E3779B9;
-
     private final EventLoop loop;
-    private final long phaseNanos;
     private final int busyLogCount;
     private final LongSupplier sendIntervalNanos;
     private final Runnable retryTask;
@@ -61,11 +52,8 @@ final class ReplicationPacer {
     private long retryNanos;
 
     /** The node has {@code busyLogCount} logs that grow about as fast as this one. */
-    ReplicationPacer(
-            EventLoop loop, String nodeName, int busyLogCount, LongSupplier sendIntervalNanos, Runnable retryTask) {
+    ReplicationPacer(EventLoop loop, int busyLogCount, LongSupplier sendIntervalNanos, Runnable retryTask) {
         this.loop = loop;
-        this.phaseNanos =
-                (Integer.toUnsignedLong(nodeName.hashCode() * GOLDEN_RATIO) * BUSY_PERIOD_NANOS) >>> Integer.SIZE;
         this.busyLogCount = busyLogCount;
         this.sendIntervalNanos = sendIntervalNanos;
         this.retryTask = retryTask;
@@ -77,14 +65,10 @@ final class ReplicationPacer {
     /** Returns true if a sync may start now; otherwise the retry task runs when it may. */
     boolean tryStartSync() {
         long nowNanos = loop.getNanos();
-        // The timers of all loops fire in one iteration, whereas this may be the end of the previous one.
-        if ((retryTimer != null && retryNanos == syncDueNanos) || scheduleRetryIfEarly(syncDueNanos, nowNanos)) {
+        if (scheduleRetryIfEarly(syncDueNanos, nowNanos)) {
             return false;
         }
-        long periodNanos = getPeriodNanos();
-        syncDueNanos = nowNanos + Math.max(syncDueNanos - nowNanos, -BURST_NANOS) + periodNanos;
-        // Rounds to the nearest multiple.
-        syncDueNanos += periodNanos / 2 - Math.floorMod(syncDueNanos + periodNanos / 2 - phaseNanos, periodNanos);
+        syncDueNanos = nowNanos + Math.max(syncDueNanos - nowNanos, -BURST_NANOS) + getPeriodNanos();
         if (syncDueNanos - nowNanos <= 0) {
             appendsDueNanos = nowNanos;
         }
@@ -95,8 +79,8 @@ final class ReplicationPacer {
         windowByteCount += byteCount;
         long windowNanos = loop.getNanos() - windowStartNanos;
         if (windowNanos >= RATE_WINDOW_NANOS) {
-            double bytesPerSecond = busyLogCount * windowByteCount * 1e9 / windowNanos;
-            loadPeriodNanos = bytesPerSecond > BUSY_BYTES_PER_SECOND ? BUSY_PERIOD_NANOS : MIN_PERIOD_NANOS;
+            double load = busyLogCount * windowByteCount * 1e9 / windowNanos / BUSY_BYTES_PER_SECOND;
+            loadPeriodNanos = Math.clamp((long) (load * BUSY_PERIOD_NANOS), MIN_PERIOD_NANOS, BUSY_PERIOD_NANOS);
             windowStartNanos += windowNanos;
             windowByteCount = 0;
         }
@@ -120,8 +104,7 @@ final class ReplicationPacer {
     private long getPeriodNanos() {
         long backlogPeriodNanos =
                 Math.min(loop.getQueueDelayNanos(WorkClass.COMMIT) / PERIODS_PER_QUEUE_DELAY, MAX_BACKLOG_PERIOD_NANOS);
-        long periodNanos = Math.max(sendIntervalNanos.getAsLong(), Math.max(loadPeriodNanos, backlogPeriodNanos));
-        return Math.ceilDiv(periodNanos, PERIOD_STEP_NANOS) * PERIOD_STEP_NANOS;
+        return Math.max(sendIntervalNanos.getAsLong(), Math.max(loadPeriodNanos, backlogPeriodNanos));
     }
 
     private boolean scheduleRetryIfEarly(long dueNanos, long nowNanos) {

@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /**
  * An open file. Its blocking operations run one at a time in call order, and after one fails, all later ones fail too:
@@ -62,10 +61,10 @@ final class ChannelFile implements DiskFile {
     /** A write can block on a page that is being written back or has to be allocated, so it leaves the loop. */
     @Override
     public CompletableFuture<Void> writeAndSync(long position, byte[] source, int length) {
-        return enqueueOperation(() -> disk.runSync(path, () -> {
+        return enqueueOperation("write", () -> {
             writeFully(position, source, 0, length);
             forceContent();
-        }));
+        });
     }
 
     @Override
@@ -115,11 +114,7 @@ final class ChannelFile implements DiskFile {
     }
 
     private CompletableFuture<Void> enqueueOperation(String operation, FileDisk.IoAction action) {
-        return enqueueOperation(() -> disk.runBlocking(operation, path, action));
-    }
-
-    private CompletableFuture<Void> enqueueOperation(Supplier<CompletableFuture<Void>> operation) {
-        lastOperation = lastOperation.thenCompose(_ -> operation.get());
+        lastOperation = lastOperation.thenCompose(ignored -> disk.runBlocking(operation, path, action));
         return lastOperation.copy();
     }
 

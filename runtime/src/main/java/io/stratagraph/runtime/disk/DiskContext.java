@@ -13,11 +13,6 @@ public interface DiskContext {
     /** Runs {@code work} on a thread that no other work delays. The future completes on the loop. */
     <T> CompletableFuture<T> runBlocking(Callable<T> work);
 
-    /** Like {@link #runBlocking}, for a short write with its sync. It may wait for the others that start in the same iteration. */
-    default CompletableFuture<Void> runSync(Callable<Void> work) {
-        return runBlocking(work);
-    }
-
     /** See {@link NodeRuntime#failNode}. */
     void failNode(String message, @Nullable Throwable cause);
 

@@ -11,7 +11,6 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -112,23 +111,14 @@ public final class FileDisk implements Disk {
     }
 
     CompletableFuture<Void> runBlocking(String operation, Path path, IoAction action) {
-        return context.runBlocking(reportErrors(operation, path, action));
-    }
-
-    /** See {@link DiskContext#runSync}. */
-    CompletableFuture<Void> runSync(Path path, IoAction action) {
-        return context.runSync(reportErrors("write", path, action));
-    }
-
-    private Callable<Void> reportErrors(String operation, Path path, IoAction action) {
-        return () -> {
+        return context.runBlocking(() -> {
             try {
                 action.run();
                 return null;
             } catch (IOException e) {
                 throw context.reportError(operation, path, e);
             }
-        };
+        });
     }
 
     private Path resolvePath(String name) {

@@ -152,8 +152,8 @@ public final class NettyLoop implements EventLoop, AutoCloseable {
         }
     }
 
-    /** Runs {@code flush} in this iteration, after the before-flush tasks of all loops on the thread. Must be called on the loop. */
-    public void scheduleFlush(Runnable flush) {
+    /** Runs {@code flush} in this iteration, after the before-flush tasks. */
+    void scheduleFlush(Runnable flush) {
         flushes.add(flush);
         thread.requestEndOfIteration();
     }

@@ -129,11 +129,6 @@ public final class NettyRuntime implements NodeRuntime, DiskContext {
     }
 
     @Override
-    public CompletableFuture<Void> runSync(Callable<Void> work) {
-        return node.syncs().addSync(loop, work);
-    }
-
-    @Override
     public void failNode(String message, @Nullable Throwable cause) {
         process.fail(message, cause);
     }

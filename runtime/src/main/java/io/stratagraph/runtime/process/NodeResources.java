@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 record NodeResources(
         LoopGroup loops,
         RpcTransport transport,
-        SyncBatcher syncs,
         @Nullable DataDirectory dataDirectory,
         boolean isStateful,
         List<NettyRuntime> runtimes) {}

@@ -133,7 +133,6 @@ public final class ProcessRuntime implements AutoCloseable {
         NodeResources node = new NodeResources(
                 loops,
                 new RpcTransport(security, rpcMetrics, options.maxSendInterval().toNanos(), loops),
-                new SyncBatcher(diskExecutor),
                 directory,
                 isStateful,
                 new CopyOnWriteArrayList<>());

@@ -42,7 +42,7 @@ public final class PartitionLeader {
         term = new LeaderTerm(context, state, group, this::recoverAbandonedTransactions);
         reads = new ReadService(context, state, new LeaderReadGate(term));
         barriers = new BarrierService(term, reads, group.getTerm());
-        prepares = new PrepareService(term, group);
+        prepares = new PrepareService(term);
         resolutions = new ResolveService(term);
         pulls = new PullService(term);
         feed = new FeedService(term, reads);

@@ -88,11 +88,6 @@ final class PrepareLoader implements AutoCloseable {
         runAfter(decoded, () -> loadAssumedRows(decoded.join()));
     }
 
-    /** Returns whether the prepare waits for rows. */
-    boolean isLoading() {
-        return !loadedKeys.isEmpty() && !loadedKeys.getLast().getFuture().isDone();
-    }
-
     /** Measures the vertices again, since they may have grown while the prepare waited, and records the cost of applying it. */
     RowSizes updateApplyCost(Contents contents) {
         RowSizes sizes = new RowSizes(graph);

@@ -10,7 +10,6 @@ import io.stratagraph.protocol.transaction.TransactionMethods.ConfirmRequest;
 import io.stratagraph.protocol.transaction.TransactionMethods.PrepareRequest;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.protocol.transaction.TransactionStatus.Aborted;
-import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.runtime.RpcPeer;
 import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.storage.partition.lock.AccessSet;
@@ -68,12 +67,10 @@ public final class PrepareService {
     }
 
     private final LeaderTerm term;
-    private final PrepareQueue queue;
     private final SliceQueue lockSlices;
     private final Long2ObjectMap<Vote> openVotes = new Long2ObjectLinkedOpenHashMap<>();
 
-    PrepareService(LeaderTerm term, RaftGroup group) {
-        this.queue = new PrepareQueue(group::runBeforeReplication);
+    PrepareService(LeaderTerm term) {
         this.term = term;
         this.lockSlices = new SliceQueue(task -> term.context.loop().execute(WorkClass.COMMIT, task));
     }
@@ -91,7 +88,7 @@ public final class PrepareService {
         Vote vote = openVote(record.key());
         vote.returnsIntents = request.returnsIntents();
         vote.loader = new PrepareLoader(term, record, new Admission(vote, coordinator, request));
-        queue.addLoader(vote.loader, record.getByteCount());
+        vote.loader.start();
         return vote.response;
     }
 
@@ -141,7 +138,6 @@ public final class PrepareService {
     }
 
     void close() {
-        queue.clear();
         TransactionStatus notLeader = new TransactionStatus.NotLeader(term.getLeaderHint());
         List.copyOf(openVotes.values()).forEach(vote -> vote.sendResponse(notLeader));
     }

@@ -292,11 +292,9 @@ public final class EntryPreloader {
             entry.addCommit(transaction);
         } else {
             unappliedPrepares.put(transaction.getId(), transaction);
-            if (!graph.isStandby()
-                    && !transaction.isDecoded()
-                    && transaction.getRecord().getMutationCount() <= MAX_PRELOADED_ROW_COUNT) {
-                // A leader has loaded the rows already, and nothing waits for a standby replica. The loads continue, so
-                // the decision usually finds its rows in the cache.
+            if (!transaction.isDecoded() && transaction.getRecord().getMutationCount() <= MAX_PRELOADED_ROW_COUNT) {
+                // A leader has loaded the rows already. The loads continue, so the decision usually finds its rows in
+                // the cache.
                 release(graph.loadForApply(transaction.getMutations()));
             }
         }
