@@ -44,8 +44,9 @@ measure_cluster() {
   if [ "$mode" = grown ]; then node_count=3; fi
   run_launcher start "${shape[@]}" --storage "$node_count" --base-port "$base_port" --node-option=--storage-loops=1
   endpoints=$(jq -r '[.nodes[] | select(.role == "front") | "127.0.0.1:\(.port)"] | join(",")' "$cluster/cluster.json")
-  taskset -c "$client_cores" "$stratagraph" bench load --endpoints "$endpoints" --edges "${EDGES:-2000000}" >&2
   pin_storage_nodes
+  taskset -c "$client_cores" "$stratagraph" bench load --endpoints "$endpoints" --edges "${EDGES:-2000000}" >&2
+  run_traffic --rate "$rate" --warm-up 0 --duration 10 | print_report "$mode warm-up" >&2
   run_traffic --rate "$rate" --warm-up 0 --duration "${GROWTH_SECONDS:-150}" | print_report "$mode traffic" &
   for (( ; node_count < ${#storage_cores[@]}; node_count++)); do
     run_launcher add --role storage
