@@ -167,7 +167,8 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [capacity-0.3.0](measurements/capacity-0.3.0.md) | The capacity of release 0.3.0 with both mixes |
 | [simulated-costs](decisions/simulated-costs.md) | Counts that repeat on any host |
 | [lean-request-path](measurements/lean-request-path.md) | The profile of a lane, each change's gain, and one that was reverted |
-| [change-feed-cost](measurements/change-feed-cost.md) | CPU, disk and reader latency with the change feed on and off |
+| [growth](measurements/growth.md) | Clusters that grow by concurrent splits, and the failures on shared cores |
+| [change-feed-cost](measurements/change-feed-cost.md) | CPU, disk, reader latency and catch-up with the change feed on and off |
 | [capacity-of-the-first-changes](measurements/capacity-of-the-first-changes.md) | The joint gain of request templates and the write path over 0.3.0 |
 | [capacity-with-threads-and-the-cache](measurements/capacity-with-threads-and-the-cache.md) | Twice the capacity of 0.3.0, and the cache winning on a small graph |
 | [cache-splits-and-stable-timestamps-under-test](measurements/cache-splits-and-stable-timestamps-under-test.md) | The front cache, splits and stable timestamps under an independent test |

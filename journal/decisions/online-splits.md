@@ -15,7 +15,8 @@
 
 ## Where the code differs from the model
 
-The handover was checked in a model with a seal in the source's log as its commit point. The code was not, and is checked by the simulator and by directed tests.
+The handover was first checked in a model with a seal in the source's log as its commit point. `verification/models/check_split_handover.py` models it as built, with one target and one failover,
+and without recovery epochs. Its three scenarios are safe in 92,372 to 706,920 states, and each of its 14 broken variants is unsafe.
 
 | Question | Model or first design | Code | Why |
 | --- | --- | --- | --- |
@@ -27,7 +28,7 @@ The handover was checked in a model with a seal in the source's log as its commi
 | Index replicas | A pull reports the seal | A pull at the end of a retired log names the targets | Before the switch, the fixed lease alone keeps a replica from becoming fresh |
 | Replicas of a target | A majority | All must have the copy | Otherwise a lost majority takes data that every replica of the source has had for months |
 | Commit digests | The first target inherits them | The freeze and the activation count as a common commit, and one empty transaction in all partitions precedes a deletion | Inherited digests would have to travel in the released layout of a recovery report, through any number of splits |
-| Concurrency | One transfer per node | One per cluster | The check of the disk space needs no reservations |
+| Concurrency | One transfer per node | A node sends one copy and receives about one | One per cluster came first, since it needs no reservations of disk space, but 120 full partitions would have taken days |
 
 A target refuses snapshots from before the copy. A small partition is copied in milliseconds, which would have failed every open `g.tx()`, so the freeze waits until the copy is 5 s old.
 The commit of a `g.tx()` that meets the freeze is repeated from the same snapshot.
@@ -69,15 +70,13 @@ All ran on one shared host at a load of 35 to 150, on 1,000,000 edges unless sta
 
 A write that meets no split pays one comparison of the split's phase when it is applied.
 
+[Growth](../measurements/growth.md) has the runs with concurrent splits.
+
 ## What remains
 
-- About 2,900 seeds have run on builds with splits, five in eight of them with a split. The intended 20,000 have not.
-- The capacity of a grown cluster with one core per node was not measured, nor a partition that exceeds the memory.
-- One split runs at a time, and one page is in flight. Growing 120 full partitions takes days. The copy also has no rate limit beyond that.
+- A copy has no rate limit, and raises the latency of requests wherever the CPU is short.
+- The capacity of a grown cluster with one core per node was compared only by its CPU, and no partition exceeded the memory.
 - A new leader of the source starts the copy again, so a rolling restart cancels it.
-- A retired source keeps its graph until its feed has expired, although only the feed log is needed.
-- A node keeps the loops that it had at its first map until it restarts. One that joined a small cluster uses few.
+- A node that started with few replicas keeps few loops until it restarts.
 - If the metadata partition loses a split and no node has stored that map, ids are used again. A surviving target should then refuse the new copy, which cancels that split. No test covers it.
-- `cluster status --json` has no slot ranges, and its leader and replica counts include retired partitions. A new target reports for a second that it is adding label keys.
 - Nodes that join during a round of splits can leave uneven widths, which the placement balances by count and load only.
-- The fault runner has no scenario with splits, and its `PartialFailures` assumes an even table.

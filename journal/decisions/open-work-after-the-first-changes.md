@@ -14,7 +14,7 @@ See [what remains](online-splits.md#what-remains).
 ## Search refresh and the feed
 
 - The refresh's threshold of 16 partitions is an estimate.
-- A reader of `/changes` that never reads holds a response of up to 6 MB after its reservation ends. The feed has no metric for its size, and its steady state with trims is not measured.
+- The feed's steady state with trims is not measured, and a reader [catches up too slowly](../measurements/change-feed-cost.md#one-reader-and-its-catch-up).
 
 ## Failures
 

@@ -28,4 +28,33 @@ One `changes tail` followed the feed during the unmeasured 50 s only:
 | From `commit_time` to the reader, p50 and p99, ms | 42; 71 | 42; 77 | 39; 67 |
 | More CPU than without a feed, in that trial | 2.2% | 5.6% | 3.6% |
 
-The rate at which a reader catches up was not measured on a quiet host. A first series found [a crash](../bugs/storage/node-fails-with-change-feed-under-load.md) instead of a figure.
+A first series found [a crash](../bugs/storage/node-fails-with-change-feed-under-load.md) instead of a figure.
+
+## One reader, and its catch-up
+
+Commit dc288bbd, in which a reader [no longer ends the lag](../decisions/stable-timestamps.md#costs) of the stable timestamp. One front server, 3 storage and 2 index nodes had 5 reserved cores of a busy host, and the
+generator and the reader 2. The traffic was 12,000 operations/s, in trials of 20 s; its p99 was 100 to 190 ms in every trial, also without the feed.
+
+```sh
+SERVER_CORES=0-4 CLIENT_CORES=5-6 EDGES=1000000 DURATION=20 SHAPE='--front 1 --storage 3 --index 2 --memory-mib 8000 --node-option=--lanes=2' \
+  bench/scripts/change-feed.sh /tmp/feed reader 12000
+```
+
+| | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Server cores with the feed: no reader / one reader. One trial without the feed had 3.55 | 3.55 / 3.52 | 3.75 / 3.58 | 3.62 / 3.61 |
+| From `commit_time` to the reader, p50 and p99, ms | 79; 175 | 77; 202 | 64; 125 |
+| `changes tail --until-current` over 411,872 transactions, with the JVM's start, per second | 62,400 | 60,000 | 64,000 |
+
+The reader's cost is below the noise of about 5% here, and the capacity was not searched. Beside the traffic, one catch-up reached 41,600 transactions/s.
+
+**The goal of 150,000 transactions/s is missed.** The stages of a page run in turn. On overloaded cores, a plain HTTP client reached 57,000 to 88,000/s once the nodes were warm, with this CPU time per transaction of 420 bytes of JSON:
+
+| Stage | us |
+| --- | --- |
+| The scans of the storage loops, which run in parallel | 1.7 |
+| Decoding and merging on the lane | 1.4 |
+| Decoding the mutations, on one background thread | 1.1 |
+| Writing JSON, on that thread | 2.5 |
+
+The goal allows 6.7 us, including the network, the collector and the client. Formatting a page on several threads and fetching the next page meanwhile should reach it; neither is built.

@@ -1,0 +1,53 @@
+# Growth with concurrent splits
+
+Commit dc288bbd, `bench/scripts/growth.sh`, 1,000,000 edges, one front server and two index nodes. The runs had 7 or 14 reserved cores of a host with 32, whose other cores and disk were busy (load 60 to 100).
+Every row is a single run. No run had a wrong answer, and `graph verify` and `index verify` were clean after each growth.
+
+## 3 nodes and 3 partitions grow to 12 nodes
+
+`cluster add` alone, beside 3,000 operations/s with three retries. Each run ended with 24 partitions and 2 leaderships on every node. The three copies ran at once.
+
+| Cores | Failed requests | Frozen, ms | Keys/s per copy |
+| --- | --- | --- | --- |
+| Three storage nodes pinned to each of 4; 3 for the rest | **10,929 of 630,000**; the front server shed load during the copies | 327, 569, 633 | 43,000 to 58,000 |
+| All 15 nodes and the generator on 7 | **1,660 of 360,000** in the 3 s around the first switch, and 2,380 in the first 3 s of cold traffic, before any split | 89, 152, 277 | 74,000 to 105,000 |
+
+In the second run, the traversal p99 of each second was about 8 ms before the copies, 150 to 350 ms during them, and 15 ms afterwards. In the second of the first switch, a write took 1.9 s.
+Most added nodes had no warm-up and no optimizing compiler, since the nodes outnumbered the cores. With one split at a time and half the rate, [no request had failed](../decisions/online-splits.md#measurements).
+
+A copy has no rate limit, so it takes whatever CPU its nodes have. That is the likely cause; no run isolated it. A delay after each page as long as the page took would
+not have helped the second run much, by estimate, since starvation had already halved its rate. A limit that follows the latency of requests is not built.
+
+## 3 nodes grown to 9, against 9
+
+Each storage node had one core and one loop, and the other nodes and the generator shared 5 cores. No node had a warm-up.
+
+```sh
+SERVER_CORES=9-13 CLIENT_CORES=9-13 EDGES=1000000 GROWTH_SECONDS=90 TRIAL_SECONDS=5 STRATAGRAPH_JAVA_OPTIONS='-XX:TieredStopAtLevel=4 -XX:ActiveProcessorCount=2' \
+  SHAPE='--front 1 --index 2 --memory-mib 8000 --node-option=--lanes=3 --node-option=--warm-up=0' bench/scripts/growth.sh /tmp/growth 6000 grown created
+```
+
+| | Grown | Created |
+| --- | --- | --- |
+| Partitions; leaderships per node | 18; 2 | 18; 2 |
+| Failed and resent requests in 90 s at 6,000/s, with all splits | 0; 0 | 0; 0 |
+| Traversal p99 in those 90 s, ms | 377 | 52 |
+| Storage cores at 12,000/s | 3.47 | 3.56 |
+| CPU seconds of the busiest and the idlest storage node in that trial | 7.76; 6.26 | 7.32; 6.39 |
+| Traversal p99 at 12,000/s, ms | 85 | 98 |
+
+**The capacities were not obtained.** On this host both clusters missed the latency limits from about 2,200 operations/s on, far from saturation. By the CPU of the busiest node, the grown cluster would have
+94% of the other's capacity, but CPU at a fixed rate understates differences.
+
+The six splits ran up to three at a time, and the last copy ended 18 s after the first began. The sources were frozen for 32 to 126 ms. Each copied 90,000 to 137,000 keys/s, with a median of 99,000.
+A partition of 125 million edges has 284 million keys, and so takes 48 minutes at the median and 53 at the worst rate, if the rate holds beyond the memory.
+
+## Other checks
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| `bin/fault-run --scenario splits` | 2a611811, with the scenario | 18 splits, 9 kills of which 7 fell into a split, 21,905 operations, no violation |
+| `bin/simulate --splits` | b0a57566 | 150 seeds from 4200000 pass |
+| A cluster that 0.3.0 created and loaded with 100,000 edges: stop, upgrade, finalize, `cluster add` | dc288bbd | 3 partitions became 12 by themselves, with equal counts and clean verifications |
+| Upserts by phone at 96 partitions on 5 storage nodes, without retries | dc288bbd | 3.06 prepares each. None of 5,777 failed while one node was stopped, and later killed, and restarted; the slowest took 170 ms |
+| Searching writes at 96 partitions, for 150 s with 21 faults | dc288bbd | No dependency cycle in 2,368 acknowledged searching writes |
