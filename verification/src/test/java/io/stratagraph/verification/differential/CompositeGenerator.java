@@ -147,7 +147,7 @@ final class CompositeGenerator {
         Target target = data.pickOne(
                 new Target("paid", List.of("amount")),
                 new Target("paid", List.of("time", "amount")),
-                new Target("uses", List.of("seen", "time")));
+                new Target("knows", List.of("seen", "time")));
         GraphTraversal traversal = switch (data.nextInt(8)) {
             case 0 -> g.E();
             case 1 -> g.E().hasLabel("paid", data.pickOne("uses", "knows"));

@@ -20,7 +20,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.TextP;
  * Draws ids, labels, keys, values and predicates from small domains, so that collisions and matches are frequent.
  *
  * <p>{@link #SCHEMA} covers the vertex label {@code account} and the edge labels {@code paid} and {@code uses}. The other labels have the
- * same keys without an edge order or, but for two, an index, so one run exercises both access paths.
+ * same keys without an edge order or, but for three, an index, so one run exercises both access paths.
  */
 final class RandomData {
     static final String SCHEMA = """
@@ -40,7 +40,7 @@ final class RandomData {
               - {label: guest, properties: [flagged, score, seen], types: [boolean, double, datetime]}
               - {element: edge, label: paid, property: amount, type: long}
               - {element: edge, label: paid, properties: [time, amount], types: [long, long]}
-              - {element: edge, label: uses, properties: [seen, time], types: [datetime, long]}
+              - {element: edge, label: knows, properties: [seen, time], types: [datetime, long]}
             edge_order:
               - {label: paid, property: time}
               - {label: uses, property: seen}
