@@ -145,6 +145,7 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [hot-partition](decisions/hot-partition.md) | Costs that grew with delay, the prepare window, and the round trips of writes |
 | [tail-latency](decisions/tail-latency.md) | The causes of p99 on one host |
 | [threads-and-ticks](decisions/threads-and-ticks.md) | Threads that follow the load, direct writes, and passing requests between lanes |
+| [light-load](decisions/light-load.md) | Why several lanes were slower than one at 1,000 operations/s |
 | [backlog-allowance](decisions/backlog-allowance.md) | Admission after elections and pauses, and at three times the capacity |
 
 ## Measurements
@@ -167,6 +168,7 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [capacity-0.3.0](measurements/capacity-0.3.0.md) | The capacity of release 0.3.0 with both mixes |
 | [simulated-costs](decisions/simulated-costs.md) | Counts that repeat on any host |
 | [lean-request-path](measurements/lean-request-path.md) | The profile of a lane, each change's gain, and one that was reverted |
+| [lane-profile](measurements/lane-profile.md) | The flat profile of a lane, JVM options, and four lanes against one |
 | [growth](measurements/growth.md) | Clusters that grow by concurrent splits, and the failures on shared cores |
 | [change-feed-cost](measurements/change-feed-cost.md) | CPU, disk, reader latency and catch-up with the change feed on and off |
 | [capacity-of-the-first-changes](measurements/capacity-of-the-first-changes.md) | The joint gain of request templates and the write path over 0.3.0 |

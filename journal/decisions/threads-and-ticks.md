@@ -116,7 +116,7 @@ a saturated one uses. Below saturation the fixed costs are four times that, and 
 | A first rule for threads: add one at 70%, remove it below 55% of two together | It failed like the prototype's. At 45,000/s two storage threads were each about half busy, and stayed apart. A limit of 88% was probably still too low. The present rule tries a removal at 110% and learns from a failure; it has no figure from a quiet host |
 | A scheduler slice of 0.1 ms for the loops (`sched_setattr`) | No gain in CPU or latency in three comparisons |
 | Moving lanes with their channels | Not built. Netty queues reads, closes and timers on a channel's old thread, and each is a race after a move |
-| Running all requests on one lane under light load | Not built. It trades one hand-over per round trip for two per request |
+| Running all requests on one lane under light load | Built later; see [light-load](light-load.md) |
 | One timestamp round for all lanes | Not built. The client of those rounds is 2 to 5% of a lane |
 | Pinning each loop's thread to a core | No gain in CPU; see above |
 | Ticks of the other lanes 0.25 ms after those of the first | No gain: a p50 of 7.7 ms against 7.6 on a shared host |
