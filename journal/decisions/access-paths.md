@@ -22,7 +22,7 @@ Each row is the gain of one rule by itself. The host was overloaded, so no time 
 | `inE('paid').values('created_at').max()` | Whole list | 1 | 1 | Ends of a list |
 | A loop with `loops().is(gte(4))` or `emit().times(4)` | One end | 5 | 5 | Loop exit |
 
-With 20 million edges, the first six rows and the bounded loop read the same numbers of keys. `AccessPathCostTest` keeps these and about 80 other spellings within three times their reference form.
+With 20 million edges and a hub of 463,668 payments, every row reads the same number of keys. There, 100 injected emails read 200 keys, as `within()` does, and a pair by a unique value reads 3. `AccessPathCostTest` keeps these and about 80 other spellings within three times their reference form.
 
 ## One analysis instead of patterns
 
@@ -42,7 +42,6 @@ case of their own. The conditions stay in the plan, so a look-up only has to ret
   ids in Gremlin's order but strings by length, so a large group of string ids takes a pass over its postings.
 - **A vertex with several values** is listed at its first value that passes a filter on the key, which can be later than its maximum. Such searches now list those vertices first. The repeated search of a
   commit does too; it could otherwise miss a phantom that is listed past the bound.
-- **`max()` promotes** its result to the widest type that it has seen, so an index that reads one value can return `5` where a scan returns `5.0`. Keeping the type would take a scan. The manual lists it as open.
 - **Ids have no order** in storage. An index on the id would cost every write. Only an integer compares with an integer bound, so reading the next integers is exact, and cheap for ids from a sequence. The last page still scans,
   because nothing proves that no greater id exists.
 
@@ -79,8 +78,25 @@ the earlier ones, so memory holds one large search. For a filter with a bound of
 
 ## Counting edges
 
-The stored counts per label are written back with the rows, so they belong to no snapshot and are never exact. `E().count()` counts at each vertex instead, like `V().outE().count()`: 0.7 s for 2 million edges, where
-the fallback timed out after 100 s. It stays linear: 20 million edges took 41 s on one storage node of an overloaded host, which is past the default timeout. `E().groupCount().by(label)` still moves every edge, in 5.8 s.
+| Option | 20 million edges on one storage node of an overloaded host | Verdict |
+| --- | --- | --- |
+| Scan on the fallback | Timed out after 100 s at 2 million | Replaced |
+| Count at each vertex, like `V().outE().count()` | 33, 19 and 19 s | Kept for a cluster that is not finalized, or has not counted the data of release 0.1.0 |
+| The stored count of each partition, corrected to the snapshot | 585, 5 and 12 ms; the first followed a restart | Chosen |
+
+The two series did not alternate, and nothing wrote during them. The stored counts were first dismissed, because they are written back with the rows and so belong to no snapshot. But they describe the state store exactly, and a scan already
+has the overlay that turns the state store into its snapshot. One point read per key of that overlay gives the difference, so the cost follows the unwritten changes and not the graph. `E().groupCount().by(label)` still moves every edge, in 5.8 s for 2 million.
+
+## The type of an extremum
+
+`max()` promotes its result to the widest type among all its inputs, so an index that reads one value returns `5` where a scan that also met `2.5` returns `5.0`.
+
+| Option | Verdict |
+| --- | --- |
+| Use no index for numbers | Exact, but the latest timestamp of a label or a hub would take a scan again |
+| Let scans return the stored number too | Differs from TinkerGraph and from release 0.3.0 without any index, and a tie of `5` and `5.0` would still depend on the order of reading |
+| A further posting for the type of each number | Exact, but up to twice the postings, a rebuild of every numeric index, and no help for edge orders |
+| Keep the index, and state the difference | Chosen. The value is the same, and only keys with several number types differ. It is in the limits, with a test that is expected to fail |
 
 ## Batch upserts
 
