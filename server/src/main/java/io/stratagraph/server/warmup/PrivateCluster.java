@@ -55,6 +55,14 @@ final class PrivateCluster implements AutoCloseable {
     private static final ClusterShape SHAPE = new ClusterShape(2, 1, 2, 2, 1);
 
     private static final long CACHE_BYTES = 8L << 20;
+
+    /**
+     * Holds a part of the graph, so that misses and reads from storage stay frequent, as they are on a new front server. The few tests of
+     * the sample requests suffice for a replicated filter.
+     */
+    private static final CacheOptions FRONT_CACHE_OPTIONS =
+            CacheOptions.ofCapacity(256 << 10).withTestsPerSample(256);
+
     private static final long STORE_MEMORY_BYTES = 64L << 20;
 
     private final String secret = UUID.randomUUID().toString();
@@ -159,7 +167,7 @@ final class PrivateCluster implements AutoCloseable {
         List<NettyRuntime> loops =
                 process.createRuntime(name, null, hasFrontCache ? 2 : 1).getLoopRuntimes();
         FrontCache cache = hasFrontCache
-                ? FrontCache.open(loops.getLast(), config, options.readPolicy(), CacheOptions.ofCapacity(CACHE_BYTES))
+                ? FrontCache.open(loops.getLast(), config, options.readPolicy(), FRONT_CACHE_OPTIONS)
                         .join()
                 : null;
         return new FrontServer(List.of(loops.getFirst()), config, options, cache);

@@ -62,7 +62,7 @@ final class WarmUpRequests {
                     .addV(index % 4 == 0 ? "other" : ITEM)
                     .property(T.id, toId(index))
                     .property(NAME, NAME + index)
-                    .property(FLAG, index % 5 == 0)
+                    .property(FLAG, index % 10 == 5)
                     .property(WEIGHT, index / 7.0);
         }
         return createRequest(traversal.count());

@@ -35,4 +35,8 @@ public record CacheOptions(
     public static CacheOptions ofCapacity(long capacityBytes) {
         return new CacheOptions(capacityBytes, 32, 256, 64, Duration.ofMillis(100), 4_096);
     }
+
+    public CacheOptions withTestsPerSample(int count) {
+        return new CacheOptions(capacityBytes, shortListLength, longListLength, maxChangeCount, retention, count);
+    }
 }
