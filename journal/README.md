@@ -170,7 +170,7 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [simulated-costs](decisions/simulated-costs.md) | Counts that repeat on any host |
 | [lean-request-path](measurements/lean-request-path.md) | The profile of a lane, each change's gain, and one that was reverted |
 | [lane-profile](measurements/lane-profile.md) | The flat profile of a lane, JVM options, and four lanes against one |
-| [growth](measurements/growth.md) | Clusters that grow by concurrent splits, and the failures on shared cores |
+| [growth](measurements/growth.md) | Clusters that grow by concurrent splits, and the requests that fail during the copies |
 | [change-feed-cost](measurements/change-feed-cost.md) | CPU, disk, reader latency and catch-up with the change feed on and off |
 | [capacity-of-the-first-changes](measurements/capacity-of-the-first-changes.md) | The joint gain of request templates and the write path over 0.3.0 |
 | [capacity-with-threads-and-the-cache](measurements/capacity-with-threads-and-the-cache.md) | Twice the capacity of 0.3.0, and the cache winning on a small graph |

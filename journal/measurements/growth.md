@@ -5,18 +5,22 @@ Every row is a single run. No run had a wrong answer, and `graph verify` and `in
 
 ## 3 nodes and 3 partitions grow to 12 nodes
 
-`cluster add` alone, beside 3,000 operations/s with three retries. Each run ended with 24 partitions and 2 leaderships on every node. The three copies ran at once.
+`cluster add` alone, beside 3,000 operations/s with three retries. The three copies ran at once, and heaps were 500 MB. **Requests failed in all three runs.** The first two ended with 24 partitions and 2 leaderships on every node.
 
 | Cores | Failed requests | Frozen, ms | Keys/s per copy |
 | --- | --- | --- | --- |
 | Three storage nodes pinned to each of 4; 3 for the rest | **10,929 of 630,000**; the front server shed load during the copies | 327, 569, 633 | 43,000 to 58,000 |
 | All 15 nodes and the generator on 7 | **1,660 of 360,000** in the 3 s around the first switch, and 2,380 in the first 3 s of cold traffic, before any split | 89, 152, 277 | 74,000 to 105,000 |
+| One for each storage node, with the optimizing compiler and no warm-up; 2 for the rest | **10,607 of 300,000**, in 7 s of the copies | 111, 241 | 63,000 to 100,000 |
 
 In the second run, the traversal p99 of each second was about 8 ms before the copies, 150 to 350 ms during them, and 15 ms afterwards. In the second of the first switch, a write took 1.9 s.
 Most added nodes had no warm-up and no optimizing compiler, since the nodes outnumbered the cores. With one split at a time and half the rate, [no request had failed](../decisions/online-splits.md#measurements).
 
-A copy has no rate limit, so it takes whatever CPU its nodes have. That is the likely cause; no run isolated it. A delay after each page as long as the page took would
-not have helped the second run much, by estimate, since starvation had already halved its rate. A limit that follows the latency of requests is not built.
+**Wrong guess:** that only shared cores caused the failures. In the third run, the copies also made one source so slow that the slow-node detector moved its leadership, which cancelled its split.
+The next attempt began 30 s later, as the run ended. Whether a long copy can be cancelled in this way again and again was not tested.
+
+A copy has no rate limit, so it takes whatever CPU its nodes have. That is the likely cause; no run isolated it. The first remedy to measure is a delay after each page in
+`TransferDriver.copyPages`, of twice the page's duration and at most 200 ms. It would make a copy up to three times as long.
 
 ## 3 nodes grown to 9, against 9
 
