@@ -23,6 +23,7 @@ Three costs of the [front cache](front-cache.md) grew with the cluster, and not 
 | Change | Gain |
 | --- | --- |
 | Interest sets and credits, `6883d8ae` | On the 30 machines, a front server's stream fell from 5.2 to 2.1 MB/s, in one run each. **The cache's loop stayed at 50 to 65% of a core** |
+| Admission by misses | Not timed alone. A front server of the 30 machines then filled up to 30,000 entries a second, and still took minutes to warm |
 | Keeping entries under a new leader | No scan and no empty partition after a leader's crash in `FrontCacheTest`. Not timed |
 
 ## Wrong guesses

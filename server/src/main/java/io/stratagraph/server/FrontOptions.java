@@ -50,9 +50,10 @@ final class FrontOptions {
     private ReadPolicy readPolicy = ReadPolicy.LEADER;
 
     /**
-     * A traversal whose rows and lists are cached takes one round trip at any depth. On 2 million edges, 25% gives 1.35 times the capacity.
-     * Off because it is not measured at 200 million edges or with larger miss ratios, and cold front servers cause more retries with it. Turn it
-     * on if the vertices that are read often fit. See journal/decisions/front-cache-table.md and measurements/capacity-with-threads-and-the-cache.md.
+     * A traversal whose rows and lists are cached takes one round trip at any depth. 25% gives 1.35 times the capacity on 2 million edges,
+     * and halves the median on 30 machines. Off because one host with 200 million edges has 6% less capacity with it, and a cold front server
+     * needs more CPU. Turn it on if round trips dominate the latency, or the vertices that are read often fit. See
+     * journal/measurements/front-cache-loop.md.
      */
     @Option(
             names = "--front-cache-percent",
