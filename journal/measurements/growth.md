@@ -19,8 +19,10 @@ Most added nodes had no warm-up and no optimizing compiler, since the nodes outn
 **Wrong guess:** that only shared cores caused the failures. In the third run, the copies also made one source so slow that the slow-node detector moved its leadership, which cancelled its split.
 The next attempt began 30 s later, as the run ended. Whether a long copy can be cancelled in this way again and again was not tested.
 
-A copy has no rate limit, so it takes whatever CPU its nodes have. That is the likely cause; no run isolated it. The first remedy to measure is a delay after each page in
-`TransferDriver.copyPages`, of twice the page's duration and at most 200 ms. It would make a copy up to three times as long.
+A copy has no rate limit, so it takes whatever CPU its nodes have. That is the likely cause; no run isolated it.
+
+One remedy was tried and not kept: a delay after each page in `TransferDriver.copyPages`, of twice the page's duration and at most 200 ms. It passed the split tests and 120 seeds.
+Its only run had no reserved cores, at a load of 105, and compares with none of the above: the copies took 23 s, and 59,228 of 390,000 requests failed from their start until the traffic ended, just after the switches.
 
 ## 3 nodes grown to 9, against 9
 
