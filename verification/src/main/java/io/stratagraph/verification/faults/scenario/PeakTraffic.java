@@ -109,6 +109,7 @@ final class PeakTraffic implements AutoCloseable {
             log.printEvent(
                     "  p99 ms/failed from second %d: %s".formatted(second, windows.formatSeconds(second, second + 20)));
         }
+        log.printEvent("  p99 ms in abnormal seconds, of " + windows.formatAbnormalSeconds());
         log.printEvent("  retries=%d failures=%s".formatted(report.retryCount(), report.failureCauses()));
         figures.add("retries=" + report.retryCount());
         report.failureCauses().entrySet().stream()

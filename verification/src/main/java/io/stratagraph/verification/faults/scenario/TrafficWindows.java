@@ -91,6 +91,17 @@ final class TrafficWindows {
                 .collect(Collectors.joining(" "));
     }
 
+    /** Lists the p99 of each category in the seconds in which one is not normal. A slow disk, for example, delays only writes. */
+    String formatAbnormalSeconds() {
+        return IntStream.range(0, secondCount)
+                .filter(second -> CATEGORIES.stream()
+                        .anyMatch(category -> getP99Millis(category, second) > getNormalMillis(category)))
+                .mapToObj(second -> CATEGORIES.stream()
+                        .map(category -> "%.0f".formatted(getP99Millis(category, second)))
+                        .collect(Collectors.joining(" ", second + "[", "]")))
+                .collect(Collectors.joining(" ", CATEGORIES + ": ", ""));
+    }
+
     private boolean isOutsideLimits(int second) {
         return CATEGORIES.stream()
                 .anyMatch(category -> getP99Millis(category, second) > category.getLatencyLimitMillis());
