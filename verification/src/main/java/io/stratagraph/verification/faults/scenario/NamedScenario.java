@@ -34,6 +34,7 @@ public enum NamedScenario {
     PEAK_KILL_STORAGE,
     PEAK_KILL_METADATA,
     PEAK_KILL_INDEX,
+    PEAK_KILL_FRONT,
     PEAK_PAUSE_STORAGE,
     PEAK_PAUSE_METADATA,
     PEAK_PAUSE_INDEX,
@@ -56,6 +57,7 @@ public enum NamedScenario {
             case PEAK_KILL_STORAGE -> List.of((_, _) -> peak.killNode(Victim.STORAGE));
             case PEAK_KILL_METADATA -> List.of((_, _) -> peak.killNode(Victim.METADATA_LEADER));
             case PEAK_KILL_INDEX -> List.of((_, _) -> peak.killNode(Victim.INDEX));
+            case PEAK_KILL_FRONT -> List.of((_, _) -> peak.killFrontServer());
             case PEAK_PAUSE_STORAGE -> List.of((_, _) -> peak.pauseNode(Victim.STORAGE));
             case PEAK_PAUSE_METADATA -> List.of((_, _) -> peak.pauseNode(Victim.METADATA_LEADER));
             case PEAK_PAUSE_INDEX -> List.of((_, _) -> peak.pauseNode(Victim.INDEX));

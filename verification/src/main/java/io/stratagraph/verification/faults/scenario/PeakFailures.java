@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 
 /** The scenarios that send the benchmark's traffic at a share of the cluster's capacity, and limit each of its seconds. */
@@ -53,15 +54,24 @@ public final class PeakFailures {
     }
 
     void killNode(Victim victim) throws Exception {
-        try (PeakTraffic traffic = startTraffic("kill_" + formatVictim(victim), PEAK_SHARE, MAX_SCENARIO_SECONDS)) {
-            List<String> names = List.of(victim.pickNode(cluster));
+        killNode(formatVictim(victim), () -> victim.pickNode(cluster), false);
+    }
+
+    void killFrontServer() throws Exception {
+        killNode("front", () -> cluster.getNames(NodeRole.FRONT).getLast(), true);
+    }
+
+    /** If the kill {@code closesClientConnections}, their open writes have an unknown outcome, and clients cannot retry those. */
+    private void killNode(String label, Callable<String> nodePicker, boolean closesClientConnections) throws Exception {
+        try (PeakTraffic traffic = startTraffic("kill_" + label, PEAK_SHARE, MAX_SCENARIO_SECONDS)) {
+            List<String> names = List.of(nodePicker.call());
             int killSecond = traffic.beginEvent("kill " + names);
             cluster.killNodes(names);
             traffic.waitUntilSecond(killSecond + PeakTraffic.getObservationSeconds(MAX_NODE_RECOVERY_SECONDS));
             traffic.beginEvent("launch");
             int readySecond = launchAndWait(traffic, names);
             TrafficWindows windows = traffic.finishAfter(LatencyWindows.NORMAL_WINDOW_COUNT);
-            traffic.checkFigure("failed", windows.countFailures(0), 0);
+            traffic.checkFigure("failed", windows.countFailures(closesClientConnections ? killSecond + 1 : 0), 0);
             traffic.checkRecovery("kill", killSecond, MAX_NODE_RECOVERY_SECONDS);
             traffic.summarizeSeconds("ready", readySecond);
         }
