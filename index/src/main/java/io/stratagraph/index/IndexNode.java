@@ -105,6 +105,11 @@ public final class IndexNode implements AutoCloseable {
         return ready && isWarm;
     }
 
+    /** Like {@link #isReady}, whether or not the node is warm. Thread-safe. */
+    public boolean hasCaughtUp() {
+        return ready;
+    }
+
     /** A node that is not warm serves, but is not ready. Thread-safe. */
     public void setWarm(boolean isWarm) {
         this.isWarm = isWarm;

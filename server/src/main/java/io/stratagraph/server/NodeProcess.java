@@ -26,8 +26,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,7 +79,7 @@ final class NodeProcess {
                         .join();
         FrontServer server = new FrontServer(lanes, config, options, cache);
         process.startAdminServer(getAdminAddress(), server::fetchHealthProblem);
-        CompletableFuture<Void> warmedUp = startWarmUp(null, server::setStartProblems);
+        CompletableFuture<Void> warmedUp = startWarmUp(null, () -> true, server::setStartProblems);
         server.start(CompletableFuture.anyOf(warmedUp, process.getFailure()));
         finishStart(lanes.getFirst(), server::close);
     }
@@ -100,7 +102,11 @@ final class NodeProcess {
         node.setCompiling(true);
         node.setSplitPolicy(splitPolicy);
         listen(runtime, node::start);
-        CompletableFuture<Void> warmedUp = startWarmUp(dataDirectory, node::setStartProblems);
+        BooleanSupplier hasCaughtUp = () -> Futures.callOnLoop(runtime.getLoop(), node::checkCaughtUp)
+                .exceptionally(_ -> false)
+                .completeOnTimeout(false, 1, TimeUnit.SECONDS)
+                .join();
+        CompletableFuture<Void> warmedUp = startWarmUp(dataDirectory, hasCaughtUp, node::setStartProblems);
         warmedUp.thenRun(() -> node.setCompiling(false));
         warmedUp.copy()
                 .completeOnTimeout(null, warmUp.getMaxDuration().toNanos(), TimeUnit.NANOSECONDS)
@@ -116,7 +122,7 @@ final class NodeProcess {
         IndexNode node = runtime.callAndWait(() -> new IndexNode(runtime, config));
         node.setWarm(false);
         listen(runtime, node::start);
-        startWarmUp(dataDirectory, node::setStartProblems).thenRun(() -> node.setWarm(true));
+        startWarmUp(dataDirectory, node::hasCaughtUp, node::setStartProblems).thenRun(() -> node.setWarm(true));
         finishStart(runtime, node::findHealthProblem, () -> runOnLoop(runtime, node::close));
     }
 
@@ -134,8 +140,9 @@ final class NodeProcess {
         return process.createRuntime(config.node().role().toString(), dataDirectory, loopCount);
     }
 
-    private CompletableFuture<Void> startWarmUp(@Nullable Path dataDirectory, Consumer<List<String>> problemSetter) {
-        CompletableFuture<Void> completion = warmUp.start(dataDirectory, this::countClientRequests);
+    private CompletableFuture<Void> startWarmUp(
+            @Nullable Path dataDirectory, BooleanSupplier hasCaughtUp, Consumer<List<String>> problemSetter) {
+        CompletableFuture<Void> completion = warmUp.start(dataDirectory, hasCaughtUp, this::countClientRequests);
         Runtime.getRuntime().addShutdownHook(new Thread(warmUp::cancel));
         Gauge.builder(
                         "stratagraph.warmup.incomplete",
@@ -149,12 +156,17 @@ final class NodeProcess {
         }));
     }
 
+    /** Includes refusals, since a cold front server under load completes few requests. */
     private long countClientRequests() {
         MeterRegistry registry = process.getMeterRegistry();
         return registry.find("stratagraph.front.requests").timers().stream()
                         .mapToLong(Timer::count)
                         .sum()
-                + registry.find("stratagraph.storage.reads").counters().stream()
+                + Stream.of(
+                                "stratagraph.front.overload.refusals",
+                                "stratagraph.storage.reads",
+                                "stratagraph.index.searches")
+                        .flatMap(name -> registry.find(name).counters().stream())
                         .mapToLong(counter -> (long) counter.count())
                         .sum();
     }

@@ -5,6 +5,7 @@ import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.MetadataProtocol.Heartbeat;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeStatus;
+import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.raft.RaftHost;
 import io.stratagraph.raft.RaftOptions;
 import io.stratagraph.raft.host.DefaultRaftHost;
@@ -22,6 +23,9 @@ import java.util.List;
 final class StorageLoop implements AutoCloseable {
 
     private static final long MAX_NEXT_LEADER_QUEUE_MILLIS = 20;
+
+    /** A replica under load has fewer entries that await their commit. */
+    private static final int MAX_USUAL_UNAPPLIED_COUNT = 32;
 
     final ClusterView view;
     final KeyValueStore store;
@@ -62,6 +66,12 @@ final class StorageLoop implements AutoCloseable {
     /** Returns false while a further leadership would be served slowly. */
     boolean acceptsLeadership() {
         return !partitions.isPreloading() && placement.getQueueMillis() <= MAX_NEXT_LEADER_QUEUE_MILLIS;
+    }
+
+    boolean hasReplayedLogs() {
+        return raftHost.getGroups().stream()
+                .map(RaftGroup::getStatus)
+                .allMatch(status -> status.lastIndex() - status.appliedIndex() <= MAX_USUAL_UNAPPLIED_COUNT);
     }
 
     /** Returns this loop's part of the node's heartbeat. */

@@ -65,6 +65,7 @@ public final class StorageNode implements AutoCloseable {
     private boolean hasFixedLoops;
 
     private boolean isClosed;
+    private boolean hasRejoined;
     private volatile boolean isWarm = true;
     private volatile boolean isCompiling;
     private volatile List<String> startProblems = List.of();
@@ -173,6 +174,14 @@ public final class StorageNode implements AutoCloseable {
     /** Returns whether every replica that the map assigns to the node has rejoined its group. Thread-safe. */
     public boolean isReady() {
         return isReady;
+    }
+
+    /** Returns whether every replica has rejoined its group and replayed its log, whether or not the node is warm. */
+    public CompletableFuture<Boolean> checkCaughtUp() {
+        return hasRejoined
+                ? callLoops(loop -> CompletableFuture.completedFuture(loop.hasReplayedLogs()))
+                        .thenApply(verdicts -> !verdicts.contains(false))
+                : CompletableFuture.completedFuture(false);
     }
 
     /** Returns what this node's replica has applied about a transaction, or null. Reads all loops, so only for simulation. */
@@ -291,11 +300,8 @@ public final class StorageNode implements AutoCloseable {
                 .flatMap(part -> part.replicas().stream())
                 .sorted(Comparator.comparingInt(NodeStatus.Replica::partition))
                 .toList();
-        isReady = !isClosed
-                && isWarm
-                && metadata.isReady()
-                && parts.stream().allMatch(NodeStatus::ready)
-                && coversPlacements(replicas);
+        hasRejoined = metadata.isReady() && parts.stream().allMatch(NodeStatus::ready) && coversPlacements(replicas);
+        isReady = !isClosed && isWarm && hasRejoined;
         return new NodeStatus(
                 isReady,
                 replicas,

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,12 @@ public final class WarmUp {
 
     /** Clients that have sent this many requests need the processors, and their requests warm the same code. */
     private static final int MAX_CLIENT_REQUEST_COUNT = 5_000;
+
+    /** About one request in ten searches. */
+    private static final int MAX_CLIENT_SEARCH_COUNT = 500;
+
+    /** The sample requests wait for at most the time limit divided by this, until the node is idle. */
+    private static final int IDLE_WAIT_DIVISOR = 2;
 
     /** A storage node that also catches up compiles slowly. It is ready in time, but continues for this many times as long. */
     private static final int STORAGE_DURATION_MULTIPLE = 5;
@@ -86,14 +93,16 @@ public final class WarmUp {
      * Returns a future that succeeds when the warm-up has ended, whether or not its requests did.
      *
      * @param dataDirectory holds the temporary files, and must be locked by this process; null selects the system's directory
-     * @param newClientRequestCounter returns how many requests the real node has served, on any thread
+     * @param hasCaughtUp returns whether the real node could serve, on any thread
+     * @param newClientRequestCounter returns how many requests the real node has served or refused, on any thread
      */
-    public CompletableFuture<Void> start(@Nullable Path dataDirectory, LongSupplier newClientRequestCounter) {
+    public CompletableFuture<Void> start(
+            @Nullable Path dataDirectory, BooleanSupplier hasCaughtUp, LongSupplier newClientRequestCounter) {
         clientRequestCounter = newClientRequestCounter;
         if (maxDuration.isZero()) {
             completion.complete(null);
         } else {
-            Thread.ofPlatform().name("warm-up").daemon().start(() -> runAndReport(dataDirectory));
+            Thread.ofPlatform().name("warm-up").daemon().start(() -> runAndReport(dataDirectory, hasCaughtUp));
             completion.completeOnTimeout(null, getRunLimit().plus(CLOSE_TIMEOUT).toNanos(), TimeUnit.NANOSECONDS);
         }
         return completion.copy();
@@ -115,12 +124,17 @@ public final class WarmUp {
         completion.join();
     }
 
-    private void runAndReport(@Nullable Path dataDirectory) {
+    private void runAndReport(@Nullable Path dataDirectory, BooleanSupplier hasCaughtUp) {
         long startNanos = System.nanoTime();
         LOG.info("Warming up for at most maxSeconds={}", getRunLimit().toSeconds());
         try {
-            long requestCount =
-                    runInDirectory(dataDirectory, startNanos + getRunLimit().toNanos());
+            // A front server has no log, and light traffic would leave it too little of its time limit.
+            if (role != NodeRole.FRONT) {
+                waitUntilIdle(hasCaughtUp, startNanos + maxDuration.toNanos() / IDLE_WAIT_DIVISOR);
+            }
+            long requestCount = isNeeded()
+                    ? runInDirectory(dataDirectory, startNanos + getRunLimit().toNanos())
+                    : 0;
             waitForCompilers(startNanos + maxDuration.toNanos());
             int expectedCount = role == NodeRole.INDEX ? INDEX_REQUEST_COUNT : MIN_REQUEST_COUNT;
             if (requestCount < expectedCount && isNeeded()) {
@@ -143,6 +157,21 @@ public final class WarmUp {
             LOG.warn("The warm-up failed, so the first requests will be slow", e);
         } finally {
             completion.complete(null);
+        }
+    }
+
+    /**
+     * After a restart of all nodes, clients wait for the replay of the logs and then for their own requests, which need the same
+     * processors and compilers. So this returns only once the node has caught up and no client request arrives.
+     */
+    private void waitUntilIdle(BooleanSupplier hasCaughtUp, long deadlineNanos) throws InterruptedException {
+        while (!hasCaughtUp.getAsBoolean() && isActive(deadlineNanos)) {
+            Thread.sleep(POLL_INTERVAL);
+        }
+        for (int idleCount = 0; idleCount < IDLE_SAMPLE_COUNT && isActive(deadlineNanos); ) {
+            long requestCount = clientRequestCounter.getAsLong();
+            Thread.sleep(POLL_INTERVAL);
+            idleCount = clientRequestCounter.getAsLong() == requestCount ? idleCount + 1 : 0;
         }
     }
 
@@ -200,7 +229,8 @@ public final class WarmUp {
     }
 
     private boolean hasClients() {
-        return clientRequestCounter.getAsLong() >= MAX_CLIENT_REQUEST_COUNT;
+        return clientRequestCounter.getAsLong()
+                >= (role == NodeRole.INDEX ? MAX_CLIENT_SEARCH_COUNT : MAX_CLIENT_REQUEST_COUNT);
     }
 
     /** A process that was killed during its warm-up has left files. */

@@ -3,6 +3,7 @@ package io.stratagraph.server.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.protocol.cluster.NodeRole;
+import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
@@ -42,7 +44,7 @@ class WarmUpTest {
                 Duration.ofMinutes(5),
                 false,
                 () -> taskCount.updateAndGet(count -> Math.max(0, count - 1)));
-        CompletableFuture<Void> completion = warmUp.start(directory, () -> 5_000);
+        CompletableFuture<Void> completion = warmUp.start(directory, () -> true, () -> 5_000);
 
         assertThat(completion).succeedsWithin(Duration.ofSeconds(15));
         assertThat(taskCount).hasValue(0);
@@ -50,11 +52,29 @@ class WarmUpTest {
         assertThat(warmUp.findProblem()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"STORAGE, 5000", "INDEX, 500"})
+    void startsNoPrivateClusterIfClientsArriveBeforeTheNodeHasCaughtUp(NodeRole role, long clientRequestCount)
+            throws IOException {
+        AtomicLong pollCount = new AtomicLong();
+        WarmUp warmUp = new WarmUp(role, Duration.ofMinutes(5), false, () -> 0L);
+
+        // A private cluster would fail to create its directory in a regular file.
+        warmUp.start(
+                        Files.createFile(directory.resolve("file")),
+                        () -> pollCount.incrementAndGet() < 0,
+                        () -> pollCount.get() < 3 ? 0 : clientRequestCount)
+                .join();
+
+        assertThat(pollCount).hasValue(3);
+        assertThat(warmUp.findProblem()).isEmpty();
+    }
+
     @Test
     void reportsThatItsTimeLimitCutItOff() {
         WarmUp warmUp = new WarmUp(NodeRole.FRONT, Duration.ofNanos(1));
 
-        warmUp.start(directory, () -> 0).join();
+        warmUp.start(directory, () -> true, () -> 0).join();
 
         assertThat(warmUp.findProblem()).get().asString().contains("cut off", "at 0 of 80000 requests");
     }
@@ -65,7 +85,7 @@ class WarmUpTest {
         Files.writeString(Files.createDirectory(directory.resolve("warm-up")).resolve("warm-up-storage0"), "torn");
         PrintStream log = System.err;
         WarmUp warmUp = new WarmUp(NodeRole.INDEX, Duration.ofMinutes(5));
-        CompletableFuture<Void> completion = warmUp.start(directory, () -> 0);
+        CompletableFuture<Void> completion = warmUp.start(directory, () -> true, () -> 0);
         while (!Files.exists(directory.resolve("warm-up/users"))) {
             assertThat(completion).isNotDone();
             Thread.sleep(50);
