@@ -45,7 +45,7 @@ public final class AdmissionControl {
     /** A lane's first requests run while the JVM compiles, and it catches up afterwards, so they may form a longer backlog. */
     static final int COLD_REQUEST_COUNT = 100_000;
 
-    private static final int COLD_BACKLOG_COUNT = 4_096;
+    static final int COLD_BACKLOG_COUNT = 4_096;
 
     /** A cold lane sheds like any other once its backlog would take longer than this at the rate at which requests end. */
     private static final long MAX_COLD_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -90,6 +90,10 @@ public final class AdmissionControl {
     private long lastOverloadNanos;
     private long lastNormalWindowNanos;
     private long windowStartNanos;
+
+    /** The time of the last sample, or of a later arrival at an idle lane, which takes no samples. */
+    private long lastSampleNanos;
+
     private int sampleCount;
     private long minDelayNanos;
     private long delaySumNanos;
@@ -119,6 +123,15 @@ public final class AdmissionControl {
             LOG.info("The overload has ended");
             limit = MAX_LIMIT;
         }
+        if (requestCount == 0) {
+            lastSampleNanos = nowNanos;
+        } else if (isCold
+                && limit == MAX_LIMIT
+                && requestCount >= COLD_BACKLOG_COUNT
+                && nowNanos - lastSampleNanos > WINDOW_NANOS) {
+            // A cold lane can read its sockets for seconds in one iteration, during which no timer takes a sample.
+            lowerLimit(nowNanos, requestCount, nowNanos - lastSampleNanos, requestCount);
+        }
         if (requestCount < limit * priority.limitShare) {
             return true;
         }
@@ -135,6 +148,7 @@ public final class AdmissionControl {
      *     requests for the others would not help
      */
     public void recordDelay(long nowNanos, long commonDelayNanos, long busiestDelayNanos, int requestCount) {
+        lastSampleNanos = nowNanos;
         long measuredDelayNanos =
                 Math.max(commonDelayNanos, hasTrafficRisen ? Math.min(busiestDelayNanos, SEVERE_DELAY_NANOS) : 0);
         boolean toleratesDelay = isCold && canCatchUp(nowNanos, measuredDelayNanos, requestCount);

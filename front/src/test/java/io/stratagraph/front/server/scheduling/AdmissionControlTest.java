@@ -229,6 +229,20 @@ class AdmissionControlTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"100000, " + AdmissionControl.COLD_BACKLOG_COUNT, "1000, 20000"})
+    void boundsTheBacklogThatAColdLaneReadsInOneLongIteration(long nanosPerRequest, int expectedCount) {
+        admission = new AdmissionControl();
+        nowNanos = 60_000 * MILLISECOND;
+        int admittedCount = 0;
+
+        for (int index = 0; index < 20_000; index++, nowNanos += nanosPerRequest) {
+            admittedCount += admission.tryAdmit(nowNanos, admittedCount, Priority.WRITE) ? 1 : 0;
+        }
+
+        assertThat(admittedCount).isEqualTo(expectedCount);
+    }
+
+    @ParameterizedTest
     @CsvSource({"2, 1", "3, 1", "10, 1", "6, 2"})
     void boundsTheDelayOfAColdLaneThatCannotCatchUp(int offeredRate, int serviceRate) {
         admission = new AdmissionControl();
