@@ -49,3 +49,5 @@ No alternative was built, so the verdicts are arguments, except where a delibera
 
 800 fresh simulator seeds pass: 400 from 4200001, and 400 from 4210001 with the count of edges. Seeds from 1 catch each of the eight deliberate bugs: seven by seed 13, and the blind write of a component only with seed 225, so
 `CompositeAndEdgeIndexTest` also scripts that conflict.
+
+After the fixes, 103,470 differential queries agree with TinkerGraph with indexes (13 seeds from 42101, 40 reads per round), and as many without any (from 42201). The Gherkin suite passes 1,979 of 2,011 scenarios, as before.

@@ -100,6 +100,25 @@ One front server and one storage node without replication, three clients, one pa
 The goal needs 2.7 times the operations per core. Both profiles are flat, so no single fix comes near it. The largest parts are the evaluation of a plan on rows of objects, which
 columns of edge properties would replace, and long lists, which storage could cache by time range.
 
+## The mixes in release 0.4.0
+
+**The goal of twice Neo4j's operations per core in three runs is missed in all three mixes.** No query was tuned for them. Commit ff8eb859 ran three alternating runs of 8 s, after 100 s of warm-up for each side, on
+`dataset.py --scale 0.5 --seed 42` (2.8 million edges). One front server, three storage replicas and one index node shared 5,000 MiB, and Neo4j had a heap of 2,500 MiB. Servers and clients shared 4 cores of an overloaded host, so these
+figures do not compare with those above. No operation failed, and compilation took up to 6% of the cluster's CPU and 2% of Neo4j's.
+
+| Mix | Operations/s per core | Neo4j | Ratio | Operations/s in all | Neo4j |
+| --- | --- | --- | --- | --- | --- |
+| Narrow, 32 clients | 4,981, 4,066, 4,514 | 2,977, 2,560, 2,712 | 1.67, 1.59, 1.66 | 4,655 to 6,200 | 6,873 to 8,060 |
+| Narrow, 128 clients | 6,440, 6,682, 5,024 | 2,697, 2,765, 2,735 | 2.39, 2.42, 1.84 | 6,066 to 6,273 | 6,718 to 6,792 |
+| Wide, 32 clients | 1,875, 1,831, 1,944 | 1,444, 1,502, 1,396 | 1.30, 1.22, 1.39 | 1,876 to 2,811 | 3,518 to 4,598 |
+
+| CPU ms of a wide case, 16 clients, one pass | CR8 | CR5 | CR2 | CR1 | CR3 |
+| --- | --- | --- | --- | --- | --- |
+| All tiers | 38.8 | 13.2 | 2.6 | 2.5 | 2.1 |
+| Neo4j | 30.4 | 8.0 | 4.3 | 2.4 | 1.5 |
+
+CR8 and CR5 are still the costliest, and were not profiled again.
+
 ## Against release 0.1.0
 
 No entry of `bench shapes` or `bench features` was to become slower. **Most did, and that is not fixed.** The runs alternated on a virtual machine with 8 cores: three
