@@ -106,6 +106,9 @@ JDK 25 can store the classes and method profiles of a training run, in 83 MB. It
 
 I had expected the stored profiles to shorten the cold phase under traffic, but it lasted 4 to 7 s either way. Two seconds of a warm-up do not pay for a training run per JDK and build, so no node uses the cache.
 
+Three more alternating runs of one front server, with the build of the release, agreed. Its warm-up took 18.3, 17.7 and 18.5 s without the cache, and 16.4, 15.5 and 14.3 s with it. Its CPU seconds until then
+were 52.2, 52.7 and 52.9, against 42.3, 42.9 and 42.1. That is a fifth of a start, but no safe default: the file of 85 MB fits only one JDK and class path, so each installation would have to train and store its own.
+
 ## Ready, but still compiling
 
 Clients' requests end the sample requests. After a restart of all nodes, a storage node then reported ready 12 to 15 s before requests stopped failing. It now also waits for idle compilers, up to its time limit. That shortens no outage; it makes `/health` true.
