@@ -8,39 +8,39 @@ import java.util.Arrays;
  */
 final class ThreadPolicy {
     /** The threads double when the busiest one spends this share of a few windows on work that requests wait for. */
-    private static final double MAX_BURST_UTILIZATION = 0.95;
+    private static final double MAX_BURST_UTILIZATION = 0.9;
 
     private static final int BURST_WINDOW_COUNT = 2;
 
     /** They also double above this lasting utilization. It includes background work, short bursts of which fill any thread. */
-    private static final double MAX_LASTING_UTILIZATION = 0.82;
+    private static final double MAX_LASTING_UTILIZATION = 0.78;
 
     private static final int LASTING_WINDOW_COUNT = 20;
 
     /**
-     * A thread is removed if the two busiest together average less than this for a period. Threads with time make small batches, so one
-     * often does the work of two that are each half busy. Only trying tells.
+     * A thread is removed if the two busiest together average less than a limit in this range. Threads with time make small batches,
+     * so one often does the work of two that are each half busy. Only trying tells, so a removal that fails lowers the limit.
      */
-    private static final double MAX_SHRINK_UTILIZATION = 1.1;
+    private static final double MIN_SHRINK_LIMIT = 0.6;
 
-    /** The period is short, so that a burst costs its threads only briefly. A removal that fails lengthens it. */
-    static final int MIN_PERIOD_WINDOW_COUNT = 20;
+    private static final double MAX_SHRINK_LIMIT = 1.1;
+    private static final double FAILED_SHRINK_FACTOR = 0.85;
 
-    private static final int MAX_PERIOD_WINDOW_COUNT = 2400;
-    private static final int FAILED_SHRINK_FACTOR = 4;
+    /** Added after each period without a change, so that a failed removal is tried again after about 10 minutes. */
+    private static final double SHRINK_LIMIT_STEP = 0.0025;
 
-    /** A removal has failed if threads are added within this many windows. Otherwise it halves the period. */
-    private static final int TRIAL_WINDOW_COUNT = 80;
+    /** A burst that finds too few threads causes a backlog, so they are removed slowly. */
+    static final int SHRINK_WINDOW_COUNT = 400;
 
     private final int minThreadCount;
     private final int maxThreadCount;
     private int threadCount;
     private double burstUtilization;
     private double lastingUtilization;
-    private int periodWindowCount = MIN_PERIOD_WINDOW_COUNT;
+    private double shrinkLimit = MAX_SHRINK_LIMIT;
 
-    /** Positive until the last removal has failed or succeeded. */
-    private int remainingTrialCount;
+    /** The utilization of the two busiest threads before the last decision, if that removed a thread, and otherwise 0. */
+    private double utilizationBeforeShrink;
 
     /** The windows since the last decision, and the sum of their two highest utilizations. */
     private int windowCount;
@@ -70,22 +70,23 @@ final class ThreadPolicy {
         pairUtilizationSum += sorted[sorted.length - 1] + sorted[sorted.length - 2];
         windowCount++;
         if (burstUtilization > MAX_BURST_UTILIZATION || lastingUtilization > MAX_LASTING_UTILIZATION) {
-            if (remainingTrialCount > 0) {
-                periodWindowCount = Math.min(MAX_PERIOD_WINDOW_COUNT, FAILED_SHRINK_FACTOR * periodWindowCount);
+            if (utilizationBeforeShrink > MIN_SHRINK_LIMIT) {
+                shrinkLimit = Math.max(MIN_SHRINK_LIMIT, FAILED_SHRINK_FACTOR * utilizationBeforeShrink);
             }
-            remainingTrialCount = 0;
-            startPeriod(2 * threadCount);
-        } else if (remainingTrialCount > 0 && --remainingTrialCount == 0) {
-            periodWindowCount = Math.max(MIN_PERIOD_WINDOW_COUNT, periodWindowCount / 2);
-        } else if (windowCount >= periodWindowCount) {
-            boolean removesThread =
-                    pairUtilizationSum / windowCount < MAX_SHRINK_UTILIZATION && threadCount > minThreadCount;
-            remainingTrialCount = removesThread ? TRIAL_WINDOW_COUNT : remainingTrialCount;
-            startPeriod(removesThread ? threadCount - 1 : threadCount);
+            startPeriod(2 * threadCount, 0);
+        } else if (windowCount == SHRINK_WINDOW_COUNT) {
+            double pairUtilization = pairUtilizationSum / windowCount;
+            if (pairUtilization < shrinkLimit && threadCount > minThreadCount) {
+                startPeriod(threadCount - 1, pairUtilization);
+            } else {
+                shrinkLimit = Math.min(MAX_SHRINK_LIMIT, shrinkLimit + SHRINK_LIMIT_STEP);
+                startPeriod(threadCount, 0);
+            }
         }
     }
 
-    private void startPeriod(int count) {
+    private void startPeriod(int count, double newUtilizationBeforeShrink) {
+        utilizationBeforeShrink = newUtilizationBeforeShrink;
         threadCount = Math.clamp(count, minThreadCount, maxThreadCount);
         windowCount = 0;
         pairUtilizationSum = 0;
