@@ -124,6 +124,20 @@ a saturated one uses. Below saturation the fixed costs are four times that, and 
 
 The stress test found one race in the first moves: a loop that moved twice in quick succession stayed in the list of the thread in between, and ran on two threads.
 
+## Removing threads sooner
+
+A second storage thread costs [17 to 20%](replication-cycle.md#aligning-the-loops-of-a-node) of the node's CPU time, and one burst keeps it for at least 10 s. The commit "Try removing the threads of a burst within a second" tries a
+removal after 0.5 s, waits four times as long after each failure, and adds threads slightly later. **Single runs** on a host that ran nothing else, with 4 + 6 + 4 nodes:
+
+| | Present rule | Faster removal |
+| --- | --- | --- |
+| Default settings: capacity; per core; storage, us | 89,190; 4,950; 97 | 80,586; 4,584; 103 |
+| Front cache, 45,000/s: storage, us; traversal p50 and p99, ms | 108.7; 2.3, 6.9 | 103.4; 2.4, 7.0 |
+| Front cache, 105,000/s | 63.8; 4.0, 21.1 | 59.4; 4.3, 16.8 |
+
+The two searches discarded 3 and 5 trials for stolen time, so the loss may be noise. It may also be real: without the cache, one thread cannot carry the load near the capacity, and each failed removal leaves a queue.
+**It is reverted,** since the cache is off by default. It is worth timing again with the cache on.
+
 ## The collector
 
 Young pauses took 3 to 7 ms on a shared host. The longest pauses were remarks, 10 to 54 ms, of which class and code unloading was 77 to 96% where I logged the phases. Every node had one of the longest soon after its warm-up, when its

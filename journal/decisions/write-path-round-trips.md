@@ -31,6 +31,23 @@ The floors are those of [write-path-on-storage](write-path-on-storage.md#profile
 
 The profile after the first changes ran at 12,000/s beside a load average of 60, and had 171 us on storage and 87 on the front servers. The two profiles are not comparable, so **no gain in total CPU time is shown**.
 
+## The profile with key filters
+
+Shares of two storage nodes' samples at 9,600 writes/s on three nodes, with the front cache and one thread each, on a busy host. A write took about 120 us on all replicas, against the floor of 60. No flush ran.
+
+| Part | Share | Floor, as a share of the same total |
+| --- | --- | --- |
+| Decoding, prefetching and applying entries | 32% | 12% |
+| Syncs, with their hand-overs and the restart record | 12% | 7% |
+| Sockets and polling | 11% | 11% |
+| Prepares and decisions | 9% | 3% |
+| Write-back | 8% | 7% |
+| Reads, half of them seeks for `mergeE` | 7% | 4% |
+| Raft's logic, pulls, dispatch, the compiler and the collector | 21% | 6% |
+
+The largest single methods are interface dispatch with 2.9% and array copies with 2.5%. **No local change is left that promises more than about 3% of storage,** or 1% of an operation.
+On 12 million edges at 4,000 operations/s, syncs took 26% and sockets 23%, and loads of uncached keys about 2%: with skewed keys, fixed costs outweigh the misses.
+
 ## Not built
 
 | Option | Reason |
