@@ -25,14 +25,14 @@ Each front server's lane had also admitted 4,500 to 16,000 requests before it be
 
 3 front, 6 storage and 3 index nodes on 14 cores, with 1 million edges. All nodes were killed and started under 16,800 operations/s. The log to replay differed between the runs.
 
-| Option | Failed | Seconds with over 1% failing | Verdict |
+| Option | Failed | Seconds in which 1% of the traversals failed | Verdict |
 | --- | --- | --- | --- |
-| No change | 414,480; 448,415; 411,118 | 26; 30; 27 | |
-| A. Refusals and searches count as clients, and the samples wait until the replicas have rejoined | 350,162; 302,995 | 25; 21 | Too early: a replica rejoins before it has replayed its log |
+| No change | 414,480; 448,415; 411,118 | 27; 30; 27 | |
+| A. Refusals and searches count as clients, and the samples wait until the replicas have rejoined | 350,162; 302,995 | 25; 22 | Too early: a replica rejoins before it has replayed its log |
 | A, and a stalled cold lane admits at most 2,048 | 272,145 | 19 | Within the noise of A |
-| The same, and each refusal is sent 100 ms late | 333,773 | 23 | Rejected, see below |
-| The same, and a cold lane's limit stays above 1,024 | 253,245; 276,868 | 18; 20 | Rejected: no clear gain, and admitted requests take up to eight times as long |
-| **The samples also wait for the replay, and for 0.5 s without a client request; a stalled cold lane admits at most 4,096** | 243,903; 248,783; 223,608 | 17; 17; 15 | Chosen. Alternated with the last two runs of the first row |
+| The same, and each refusal is sent 100 ms late | 333,773; 300,681 | 24; 22 | Rejected, see below |
+| The same, and a cold lane's limit stays above 1,024 | 253,245; 276,868 | 18; 21 | Rejected: no clear gain, and admitted requests take up to eight times as long |
+| **The samples also wait for the replay, and for 0.5 s without a client request; a stalled cold lane admits at most 4,096** | 243,903; 248,783; 223,608 | 17; 17; 16 | Chosen. Alternated with the last two runs of the first row |
 
 Retries fell from 1.06 to 1.11 million to 0.69 to 0.76 million. **The bound on a stalled lane has no measured gain by itself.** It is kept because it enforces the cold backlog that admission already had as its limit.
 
@@ -42,7 +42,7 @@ Retries fell from 1.06 to 1.11 million to 0.69 to 0.76 million. **The bound on a
 
 ## Late refusals
 
-The benchmark's sender, TinkerPop's driver and many load balancers choose the connection with the fewest open requests. A server that refuses at once has few, so it attracts traffic; the front server above got several times its share.
+The benchmark's sender and many load balancers choose the connection with the fewest open requests. A server that refuses at once has few, so it attracts traffic.
 I expected a refusal after 100 ms to correct that, and to spread a request's retries over more than 42 ms.
 
 One of two front servers was restarted without a warm-up, at 16,000/s on 7 cores. Two clusters ran the variants in different orders, because each run left a larger graph and failed more.
