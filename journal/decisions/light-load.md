@@ -29,7 +29,18 @@ On a busy host both ran at the same time, for 10 s, so a cell is their ratio in 
 | Without the rule | 1.12; 1.07; 1.09 | 1.21; 1.18; 1.14 |
 | With it | 1.09; 1.03; 1.04 | 1.11; 1.03; 1.04 |
 
-**The goal of no loss against 0.3.0 is still missed.** Five of eight connections pay for two hand-overs.
+The same clusters then took turns on seven reserved cores, for 10 s each. The runs drift by as much as the rule gains, so they confirm only the gap without it.
+
+| Traversals, ms | p50 | p99 |
+| --- | --- | --- |
+| 0.3.0 | 0.83; 0.85; 0.88 | 1.42; 1.50; 1.77 |
+| Without the rule | 0.88; 0.90; 0.98 | 1.90; 1.93; 2.26 |
+| With it | 0.80; 0.94; 0.95 | 1.51; 1.81; 2.26 |
+
+One pair of runs had the default cluster on a quiet host of 32 cores, at 1,000/s. The traversals' p50 and p99 were 1.35 and 5.7 ms in 0.3.0, and 1.42 and 5.9 ms in `2df10165`, which has the rule.
+Unlike the first measurement, its trials did not alternate with 45,000/s, so it does not show that the rule closed the gap in p99.
+
+**The goal of no loss against 0.3.0 is still missed, by about 5% in p50.** Five of eight connections pay for two hand-overs.
 
 ## Wrong guesses
 

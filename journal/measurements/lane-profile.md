@@ -20,7 +20,7 @@ One profile of 15 s per column by async-profiler, with one lane, the windowed mi
 | Transactions and timestamps | 11 | 13 |
 
 The largest single items are interface dispatch (5 to 6%, with at most 0.3% per call site), the cache's probe (3%), the hash of string ids (2 to 3%, a stored format), writes to clients (3%) and the compare-and-set of futures (2%).
-No allocation site has over 3.4% of the bytes. **The lane is six to eight times its floor, and the goal is missed.** I expected system calls to be the largest item. They are that only under light load, at 30%.
+No allocation site has over 3.4% of the bytes. **In the default cluster, a front server is about eight times its floor, and the goal is missed.** I expected system calls to be the largest item. They are that only under light load, at 30%.
 
 ## Changes
 
@@ -49,6 +49,26 @@ The server with the defaults had run the longest, which favors it. A figure is t
 | Regions of 16 MiB, so that the write barrier exits earlier | 1.04 to 1.12 | No gain, in three intervals |
 | Prefetching further ahead of allocations | 1.04 to 1.12 | The same |
 | No compressed references, with more type profiling | 1.10 to 1.18 | Worse |
+
+## Four lanes against one
+
+Two front servers of `559acdff`, without the cache, shared five reserved cores and took turns. Three storage nodes with 6 partitions, an index node and the generator had nine other cores. The graph began with 2 million edges.
+Each row is `bench run --find-max-rate` of the standard mix, with steps of 3 s, in this order. No answer was wrong.
+
+| Lanes | Highest rate within the limits | Front cores | Front; storage, us per operation | Per core |
+| --- | --- | --- | --- | --- |
+| 4 | 36,421 | 2.13 | 59; 78 | 7,073 |
+| 1 | 25,312 | 0.82 | 32; 77 | 8,605 |
+| 1 | 33,222 | 0.85 | 26; 60 | 11,152 |
+| 4 | 13,562 | 1.47 | 108; 118 | 4,295 |
+| 4 | 45,281 | 2.23 | 49; 57 | 9,065 |
+| 1 | 22,148 | 0.78 | 35; 89 | 7,699 |
+
+**The medians differ by a factor of 1.44, and the goal of 3.2 is missed.** The search of the fourth row failed its first step, in which the servers used twice their usual CPU time, and never tried a higher rate.
+Four lanes completed 47,250/s with a p99 of 21 to 23 ms and used under half of their five cores at their highest rates within the limits. Whether the first lane or the three storage nodes set that p99 was not examined, so the factor may understate the lanes.
+
+I had expected one lane to end near 13,000/s. It took a third of the CPU time per operation that the default cluster's front servers take, and about what the goal needs. This cluster has half the partitions and peers,
+its one lane is nearly saturated, and it has its cores to itself. So the gap is probably in the size of batches and in cold processor caches more than in any method. Those causes were not separated, and should be measured next.
 
 ## Written and dropped
 
