@@ -43,6 +43,13 @@ A model of the 120 machines at a sixtieth of their size: 3 million edges, 2,500 
 The highest surcharge halves the changes for a quarter more misses. So the limit holds to about the target's write rate; beyond it, the changes are bounded only by two per hit, and four per fill.
 Each front server of the model also ran a quarter of the writes, not a fortieth, and their reads are in the last two columns.
 
+## At 120 machines
+
+One front server of one run, with 180 partitions and up to 590,000 operations/s offered, of which the overloaded cluster completed a part. Its loop took 44 to 54% of a core, for 63,000 to 74,000 changes and
+12,000 to 19,000 fills a second. No run without the limit was made. Changes were 45 to 52% of the loop, and sending syncs without their interest updates 2 to 3%.
+
+One cost still grows with the partitions: finding and testing a partition's filter took 5 to 6% of the lanes, against 4% with 45 partitions.
+
 ## A new front server
 
 With a cache, the warm-up's graph was soon cached, and its few tests selected no filter. Its cache now has 256 KiB, and samples tests 16 times as often. In 60,000 sample requests:
