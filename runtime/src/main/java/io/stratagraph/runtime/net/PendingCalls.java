@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +28,7 @@ final class PendingCalls {
     private final RpcMetrics metrics;
     private final DeferredResponses deferredResponses;
     private final List<@Nullable OutboundCall<?>> slots = new ArrayList<>();
+    private final SlotDeadlines deadlines = new SlotDeadlines();
     private int[] freeSlots = new int[64];
     private int freeSlotCount;
 
@@ -65,6 +65,7 @@ final class PendingCalls {
         } else {
             slots.set(freeSlots[--freeSlotCount], call);
         }
+        deadlines.addSlot(getSlot(call.header.callId()), call.deadlineNanos, call.header.timeoutNanos());
         sequence = sequence % Integer.MAX_VALUE + 1;
         ensureSweep(call.deadlineNanos);
     }
@@ -76,6 +77,7 @@ final class PendingCalls {
             return false;
         }
         slots.set(slot, null);
+        deadlines.removeSlot(slot);
         if (freeSlotCount == freeSlots.length) {
             freeSlots = Arrays.copyOf(freeSlots, 2 * freeSlotCount);
         }
@@ -101,7 +103,13 @@ final class PendingCalls {
     }
 
     void failCalls(OutboundConnection connection, RpcException error) {
-        removeCalls(call -> connection.equals(call.connection)).forEach(call -> call.completeExceptionally(error));
+        List<OutboundCall<?>> failed = new ArrayList<>();
+        for (OutboundCall<?> call : slots) {
+            if (call != null && connection.equals(call.connection) && removeCall(call)) {
+                failed.add(call);
+            }
+        }
+        failed.forEach(call -> call.completeExceptionally(error));
     }
 
     private static int getSlot(long callId) {
@@ -122,23 +130,12 @@ final class PendingCalls {
     private void sweep() {
         sweepTimer = null;
         long nowNanos = loop.getNanos();
-        List<OutboundCall<?>> expired = removeCalls(call -> call.deadlineNanos - nowNanos <= 0);
-        slots.stream()
-                .filter(Objects::nonNull)
-                .mapToLong(call -> call.deadlineNanos - nowNanos)
-                .min()
+        List<OutboundCall<?>> expired = new ArrayList<>();
+        deadlines
+                .removeExpiredSlots(nowNanos, slot -> expired.add(Objects.requireNonNull(slots.get(slot))))
                 .ifPresent(delayNanos -> ensureSweep(nowNanos + delayNanos));
+        expired.forEach(this::removeCall);
         metrics.timeouts.add(expired.size());
         expired.forEach(OutboundCall::failWithTimeout);
-    }
-
-    private List<OutboundCall<?>> removeCalls(Predicate<OutboundCall<?>> filter) {
-        List<OutboundCall<?>> removed = new ArrayList<>();
-        for (OutboundCall<?> call : slots) {
-            if (call != null && filter.test(call) && removeCall(call)) {
-                removed.add(call);
-            }
-        }
-        return removed;
     }
 }
