@@ -148,6 +148,11 @@ public record ClusterMap(
     }
 
     public @Nullable ShardPlacement findShard(int shardId) {
+        // Each search asks for a serving shard, and their ids are consecutive.
+        int index = shards.isEmpty() ? -1 : shardId - shards.getFirst().id();
+        if (index >= 0 && index < shards.size() && shards.get(index).id() == shardId) {
+            return shards.get(index);
+        }
         for (ShardPlacement shard : listAllShards()) {
             if (shard.id() == shardId) {
                 return shard;
