@@ -155,6 +155,7 @@ public final class PartitionRoute {
     /** Records that a read was refused because no replica served it. */
     public void reportUnavailable() {
         unavailableUntilNanos = getNanos() + UNAVAILABLE_NANOS;
+        view.getRouter().addSuspectRoute(partition);
     }
 
     /** Returns the nodes whose replicas this loop cannot reach. */
@@ -207,6 +208,7 @@ public final class PartitionRoute {
             firstFailureNanos = lastFailureNanos;
             nextTrialCallNanos = lastFailureNanos;
         }
+        view.getRouter().addSuspectRoute(partition);
         requestMapPeriodically(++failureCount);
     }
 
@@ -256,6 +258,13 @@ public final class PartitionRoute {
 
     boolean isKnownLeaderless() {
         return failureCount > 1 && getNanos() - lastFailureNanos < LEADERLESS_NANOS;
+    }
+
+    /** Returns false if {@link #isWaitingForLeader} stays false until the next failure or unanswered probe. */
+    boolean isSuspect() {
+        return failureCount > 0
+                || unavailableUntilNanos - getNanos() > 0
+                || replicas.stream().anyMatch(replica -> replica.monitor.isSuspect());
     }
 
     boolean isWaitingForLeader() {

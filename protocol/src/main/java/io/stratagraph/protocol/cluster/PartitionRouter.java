@@ -8,8 +8,10 @@ import io.stratagraph.runtime.RpcMethod;
 import io.stratagraph.runtime.work.WorkClass;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -33,6 +35,9 @@ public final class PartitionRouter {
 
     /** By partition id. The route of a deleted partition stays, for the calls that are still open. */
     private final Int2ObjectMap<PartitionRoute> routes = new Int2ObjectLinkedOpenHashMap<>();
+
+    /** Includes every route for which {@link PartitionRoute#isSuspect} holds, so that healthy routes need no periodic check. */
+    private final Set<PartitionRoute> suspectRoutes = new LinkedHashSet<>();
 
     private boolean isTickScheduled;
 
@@ -88,7 +93,13 @@ public final class PartitionRouter {
 
     /** Returns whether calls to some partition wait for a leader, or for one that does not respond. */
     public boolean hasLeaderlessPartition() {
-        return routes.values().stream().anyMatch(PartitionRoute::isWaitingForLeader);
+        suspectRoutes.removeIf(route -> !route.isSuspect());
+        return suspectRoutes.stream().anyMatch(PartitionRoute::isWaitingForLeader);
+    }
+
+    /** Must accompany each change that can make {@link PartitionRoute#isSuspect} true for {@code partition}. */
+    void addSuspectRoute(int partition) {
+        suspectRoutes.add(getRoute(partition));
     }
 
     /** Returns of how many partitions reads avoid the replica on {@code nodeName}. */

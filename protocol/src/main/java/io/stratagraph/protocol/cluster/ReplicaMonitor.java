@@ -96,6 +96,11 @@ public final class ReplicaMonitor {
                 && (isUnreachable || silentTickCount > PROBE_PERIOD_TICKS + probeRoundTripNanos / TICK_NANOS);
     }
 
+    /** Returns whether {@link #isSilent} can hold before the next tick or failure. */
+    boolean isSuspect() {
+        return isUnreachable || silentTickCount > PROBE_PERIOD_TICKS;
+    }
+
     /** Returns whether the replica is unreachable although its connection is open, as when its process gets no processor time. */
     boolean isStalled() {
         return isUnreachable && !isDisconnected;
@@ -177,6 +182,9 @@ public final class ReplicaMonitor {
         if (++silentTickCount % PROBE_PERIOD_TICKS == 0) {
             measureLatency();
         }
+        if (isSuspect()) {
+            view.getRouter().addSuspectRoute(partition);
+        }
         if (silentTickCount >= MAX_SILENT_TICKS + probeRoundTripNanos / TICK_NANOS) {
             markUnreachable("it does not respond to probes");
         }
@@ -225,6 +233,7 @@ public final class ReplicaMonitor {
     private void markUnreachable(String cause) {
         if (!isUnreachable) {
             isUnreachable = true;
+            view.getRouter().addSuspectRoute(partition);
             LOG.info("The replica of partition={} on node={} is unreachable: {}", partition, nodeName, cause);
         }
     }
