@@ -75,6 +75,9 @@ public final class PartitionRoute {
 
     private String leaderName = "";
 
+    /** Null, or the element of {@code replicas} that was last chosen for reads. */
+    private @Nullable Replica lastReadReplica;
+
     /** Changes of {@code leaderName} since a leader last responded. */
     private int failureCount;
 
@@ -105,6 +108,11 @@ public final class PartitionRoute {
 
     /** Returns the replica for the next reads, or null if none is reachable. */
     public @Nullable ReplicaMonitor chooseReadReplica(ReadPolicy policy, long nowNanos) {
+        // Only the leader can have a lower rank, and then the state of the other replicas need not be loaded.
+        long leaderRankLimit = policy == ReadPolicy.ZONE ? 1 : 2;
+        if (lastReadReplica != null && getReadRank(lastReadReplica, policy, nowNanos) < leaderRankLimit) {
+            return lastReadReplica.monitor;
+        }
         Replica best = null;
         long bestRank = Long.MAX_VALUE;
         for (Replica replica : replicas) {
@@ -113,11 +121,8 @@ public final class PartitionRoute {
                 best = replica;
                 bestRank = rank;
             }
-            if (rank < (policy == ReadPolicy.ZONE ? 1 : 2)) {
-                // Only the leader has such a rank, so the state of the other replicas need not be loaded.
-                break;
-            }
         }
+        lastReadReplica = best;
         return best == null ? null : best.monitor;
     }
 
@@ -173,6 +178,7 @@ public final class PartitionRoute {
             }
         }
         replicas = new ArrayList<>(replicaNames.stream().map(this::getReplica).toList());
+        lastReadReplica = null;
         String ownZone = view.getConfig().node().zone();
         for (Replica replica : replicas) {
             NodeInfo node = map.findNode(replica.getName());
