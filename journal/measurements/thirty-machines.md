@@ -78,3 +78,14 @@ Twice the lag wins for reads in each round and costs writes less, and reads are 
 ## Rehearsal
 
 The scripts, faults and commit of the run on 120 machines first run here, where a mistake costs a quarter.
+
+These machines lost more to their hosts: 0.2 to 0.8 cores at the median, and one storage machine 2.5 cores throughout. The cache was on by default. One run of each step, with no wrong answer:
+
+| Step | Failed | Traversal p50; p99 in ms | Write | Search |
+| --- | --- | --- | --- | --- |
+| 147,500/s, 45 s after the first request | 0 | 87; 469 | 98; 324 | 103; 541 |
+| 103,000/s with the three faults | 271 | 47; 315 | 77; 250 | 58; 428 |
+| 147,500/s, five minutes later | 0 | 49; 220 | 84; 212 | 67; 241 |
+
+The independent history and `index verify` were clean. The cluster moved leadership off a slow node nine times, five of them off that one machine, which seemed healthy again whenever it had no load.
+So the large run starts with ten spare machines, and leaves out those that lose the most.
