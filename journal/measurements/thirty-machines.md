@@ -89,3 +89,7 @@ These machines lost more to their hosts: 0.2 to 0.8 cores at the median, and one
 
 The independent history and `index verify` were clean. The cluster moved leadership off a slow node nine times, five of them off that one machine, which seemed healthy again whenever it had no load.
 So the large run starts with ten spare machines, and leaves out those that lose the most.
+
+## Third question
+
+[120 machines](target-on-120-machines.md) collapsed in the index tier. Two index machines for the whole load get about the searches of one at full size. Does the collapse repeat there when a storage node pauses, and does [the fix](../bugs/index/search-overload.md) end it?

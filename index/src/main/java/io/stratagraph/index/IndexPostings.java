@@ -114,7 +114,7 @@ final class IndexPostings {
         List<ChangeBuffer> residentLayers = resident == null ? null : resident.getLayers();
         if (residentLayers != null) {
             layers.addAll(residentLayers);
-            return CompletableFuture.completedFuture(readLayers(request, layers, null));
+            return CompletableFuture.completedFuture(readWithRetired(request, layers, null));
         }
         return storeReads.addRead(store -> readStore(store, request)).thenApply(stored -> {
             PackedChanges postings = new PackedChanges(stored.postings().size(), 0);
@@ -122,19 +122,32 @@ final class IndexPostings {
                 postings.insert(postings.size(), posting, PostingChange.LIVE);
             }
             layers.add(ChangeBuffer.wrap(List.of(postings)));
-            return readLayers(request, layers, stored.cursor());
+            return readWithRetired(request, layers, stored.cursor());
         });
     }
 
-    /** Adds the postings retired after the request's snapshot to the first of {@code layers}, and reads a page. */
-    private SearchPage readLayers(SearchRequest request, List<ChangeBuffer> layers, byte @Nullable [] lastPosting) {
+    /**
+     * Reads a page of {@code layers} and of the postings retired after the request's snapshot. Those can only shorten the page, so
+     * just the ones up to its end without them are added to the first layer.
+     */
+    private SearchPage readWithRetired(
+            SearchRequest request, List<ChangeBuffer> layers, byte @Nullable [] lastPosting) {
         PageReader reader = new PageReader(request);
-        retired.forEachRetiredAfter(request.readTimestamp(), reader.getBounds(), posting -> {
+        SearchPage page = readLayers(reader, request, layers, lastPosting);
+        ChangeBuffer possiblyLive = layers.getFirst();
+        int pendingCount = possiblyLive.size();
+        retired.forEachRetiredAfter(request.readTimestamp(), reader.getCoveredRange(page), posting -> {
             if (request.ranges().contains(posting)) {
-                layers.getFirst().put(posting, PostingChange.LIVE);
+                possiblyLive.put(posting, PostingChange.LIVE);
             }
         });
+        return possiblyLive.size() == pendingCount
+                ? page
+                : readLayers(new PageReader(request), request, layers, page.cursor());
+    }
 
+    private SearchPage readLayers(
+            PageReader reader, SearchRequest request, List<ChangeBuffer> layers, byte @Nullable [] lastPosting) {
         try (LayeredCursor cursor = new LayeredCursor(layers, null, prefix, reader.getBounds(), request.descending())) {
             return reader.read(cursor, lastPosting);
         }

@@ -51,6 +51,17 @@ final class PageReader {
         return bounds;
     }
 
+    /** Returns the part of {@link #getBounds} for which {@code page} is complete. */
+    KeyRange getCoveredRange(SearchPage page) {
+        byte[] last = page.cursor();
+        if (last == null) {
+            return bounds;
+        }
+        return descending
+                ? new KeyRange(last, bounds.to())
+                : new KeyRange(bounds.from(), Arrays.copyOf(last, last.length + 1));
+    }
+
     /** {@code lastPosting}, unless null, is the last that {@code cursor} is sure to have; the next page continues after it. */
     SearchPage read(LayeredCursor cursor, byte @Nullable [] lastPosting) {
         List<byte[]> postings = new ArrayList<>();

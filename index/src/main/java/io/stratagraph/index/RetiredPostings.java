@@ -4,30 +4,79 @@ import io.stratagraph.model.Timestamps;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.protocol.index.KeyRange;
+import it.unimi.dsi.fastutil.chars.CharArrayList;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
 /**
- * The recently retired postings of one index, in memory and in the order of their arrival. A search needs only those
- * retired after its snapshot, which are the last few, so the others cost it nothing however hot their vertices are.
+ * The recently retired postings of one index, in memory and in chunks by their arrival. A search needs only those
+ * retired after its snapshot, so older chunks cost it nothing however hot their vertices are. Each chunk is sorted, because a search
+ * that has waited must not cost much more than a prompt one; see journal/bugs/index/search-overload.md.
  *
  * <p>Invariant: every posting retired at a timestamp above {@code watermark} is present.
  */
 final class RetiredPostings {
     private static final long RETENTION = Timestamps.fromMillis(60_000);
-    private static final int CHUNK_BYTES = 2048;
-    private static final int TYPICAL_ENTRY_BYTES = 64;
+    private static final int MIN_CHUNK_BYTES = 2048;
+    private static final int MAX_CHUNK_BYTES = 16_384;
+    private static final int MIN_CHUNKS_PER_BUDGET = 64;
 
     /** Packed entries of a timestamp and a posting. */
     private static final class Chunk {
-        final ByteWriter entries = new ByteWriter(CHUNK_BYTES + TYPICAL_ENTRY_BYTES);
+        private final ByteWriter entries = new ByteWriter(MIN_CHUNK_BYTES);
+        /** The offsets of the entries, in the order of their postings. */
+        private final CharArrayList offsets = new CharArrayList();
         /** At least every timestamp in this chunk and in all before it. */
         long maxTimestamp;
+
+        void addEntry(byte[] posting, long timestamp) {
+            offsets.add(findFirstIndex(posting), (char) entries.getSize());
+            entries.writeLong(timestamp);
+            entries.writeBytes(posting);
+        }
+
+        void forEachRetiredAfter(long timestamp, KeyRange bounds, Consumer<byte[]> visitor) {
+            int endIndex = findFirstIndex(bounds.to());
+            for (int index = findFirstIndex(bounds.from()); index < endIndex; index++) {
+                ByteReader reader = openEntry(index);
+                if (reader.readLong() > timestamp) {
+                    visitor.accept(reader.readBytes());
+                }
+            }
+        }
+
+        int getByteCount() {
+            return entries.getSize() + offsets.size() * Character.BYTES;
+        }
+
+        /** Returns the number of postings below {@code key}. */
+        private int findFirstIndex(byte[] key) {
+            int low = 0;
+            int high = offsets.size();
+            while (low < high) {
+                int middle = (low + high) >>> 1;
+                ByteReader reader = openEntry(middle);
+                reader.skip(Long.BYTES);
+                int start = reader.skip(reader.readVarInt());
+                if (Arrays.compareUnsigned(entries.getBuffer(), start, reader.getPosition(), key, 0, key.length) < 0) {
+                    low = middle + 1;
+                } else {
+                    high = middle;
+                }
+            }
+            return low;
+        }
+
+        private ByteReader openEntry(int index) {
+            int offset = offsets.getChar(index);
+            return new ByteReader(entries.getBuffer(), offset, entries.getSize() - offset);
+        }
     }
 
     private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
     private final long maxByteCount;
+    private final int chunkBytes;
     private long byteCount;
     private long watermark;
     private long maxTimestamp;
@@ -36,20 +85,20 @@ final class RetiredPostings {
         this.watermark = watermark;
         this.maxTimestamp = watermark;
         this.maxByteCount = maxByteCount;
+        this.chunkBytes = Math.clamp(maxByteCount / MIN_CHUNKS_PER_BUDGET, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
     }
 
     void add(byte[] posting, long timestamp) {
         maxTimestamp = Math.max(maxTimestamp, timestamp);
-        if (chunks.isEmpty() || chunks.getLast().entries.getSize() >= CHUNK_BYTES) {
+        if (chunks.isEmpty() || chunks.getLast().getByteCount() >= chunkBytes) {
             collect(maxByteCount);
             chunks.add(new Chunk());
         }
         Chunk chunk = chunks.getLast();
-        int startSize = chunk.entries.getSize();
-        chunk.entries.writeLong(timestamp);
-        chunk.entries.writeBytes(posting);
+        int startSize = chunk.getByteCount();
+        chunk.addEntry(posting, timestamp);
         chunk.maxTimestamp = maxTimestamp;
-        byteCount += chunk.entries.getSize() - startSize;
+        byteCount += chunk.getByteCount() - startSize;
     }
 
     /** Visits the postings within {@code bounds} that were retired after {@code timestamp}, which must not be below the watermark. */
@@ -58,17 +107,7 @@ final class RetiredPostings {
             if (chunk.maxTimestamp <= timestamp) {
                 return;
             }
-            byte[] bytes = chunk.entries.getBuffer();
-            for (ByteReader reader = new ByteReader(bytes, 0, chunk.entries.getSize()); reader.hasRemaining(); ) {
-                boolean isLater = reader.readLong() > timestamp;
-                int start = reader.skip(reader.readVarInt());
-                int end = reader.getPosition();
-                if (isLater
-                        && Arrays.compareUnsigned(bytes, start, end, bounds.from(), 0, bounds.from().length) >= 0
-                        && Arrays.compareUnsigned(bytes, start, end, bounds.to(), 0, bounds.to().length) < 0) {
-                    visitor.accept(Arrays.copyOfRange(bytes, start, end));
-                }
-            }
+            chunk.forEachRetiredAfter(timestamp, bounds, visitor);
         }
     }
 
@@ -96,7 +135,7 @@ final class RetiredPostings {
         while (!chunks.isEmpty()
                 && (byteCount > keptByteCount || chunks.getFirst().maxTimestamp < maxTimestamp - RETENTION)) {
             Chunk oldest = chunks.remove();
-            byteCount -= oldest.entries.getSize();
+            byteCount -= oldest.getByteCount();
             raiseWatermark(oldest.maxTimestamp);
         }
     }

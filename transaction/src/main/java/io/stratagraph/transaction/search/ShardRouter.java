@@ -36,7 +36,7 @@ final class ShardRouter {
     /** Above the time that a partition may be leaderless, during which no replica of its shard is fresh. */
     private static final long SEARCH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
-    /** Applies from a timeout of a shard until its next response, so that searches do not accumulate meanwhile. */
+    /** The least timeout from a timeout of a shard until its next response, so that searches do not accumulate meanwhile. */
     private static final long OUTAGE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** A search that starts this long after the last timeout has the full one: so few do not accumulate. */
@@ -46,7 +46,10 @@ final class ShardRouter {
     private static final long TIME_SLICE = Timestamps.fromMillis(16);
 
     private static final long MIN_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
-    private static final long MAX_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** Searches that usually take longer are all sent twice, which keeps a shard overloaded. */
+    private static final long MAX_HEDGE_DELAY_NANOS = SEARCH_TIMEOUT_NANOS / 2;
+
     private static final int HEDGE_LATENCY_MULTIPLE = 4;
     private static final int LATENCY_SMOOTHING_COUNT = 32;
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
@@ -93,8 +96,12 @@ final class ShardRouter {
     private long getTimeoutNanos(int shardId, long startNanos) {
         Long lastTimeoutNanos = lastTimeoutNanosByShard.get(shardId);
         return lastTimeoutNanos != null && startNanos - lastTimeoutNanos < OUTAGE_MEMORY_NANOS
-                ? OUTAGE_TIMEOUT_NANOS
+                ? Math.max(OUTAGE_TIMEOUT_NANOS, 2 * getHedgeDelayNanos())
                 : SEARCH_TIMEOUT_NANOS;
+    }
+
+    private long getHedgeDelayNanos() {
+        return Math.clamp(HEDGE_LATENCY_MULTIPLE * meanLatencyNanos, MIN_HEDGE_DELAY_NANOS, MAX_HEDGE_DELAY_NANOS);
     }
 
     private final class HedgedSearch {
@@ -166,9 +173,7 @@ final class ShardRouter {
                 timer = loop.schedule(RETRY_DELAY_NANOS, this::startRound);
             } else {
                 sendRequest(untried.remove());
-                long hedgeDelayNanos = Math.clamp(
-                        HEDGE_LATENCY_MULTIPLE * meanLatencyNanos, MIN_HEDGE_DELAY_NANOS, MAX_HEDGE_DELAY_NANOS);
-                timer = loop.schedule(hedgeDelayNanos, this::askNext);
+                timer = loop.schedule(getHedgeDelayNanos(), this::askNext);
             }
         }
 
