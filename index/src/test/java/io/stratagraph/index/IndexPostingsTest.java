@@ -152,6 +152,30 @@ class IndexPostingsTest {
         }
     }
 
+    /** Pages without a live posting end at a retired one, which is sometimes the one that the snapshot needs. */
+    @Test
+    void returnsALaterRetiredPostingAtWhichAPageEnds() {
+        int postingCount = 30;
+        KeyRanges ranges =
+                KeyRanges.unionOf(List.of(new KeyRange(IndexKeys.encodeLong(0), IndexKeys.encodeLong(postingCount))));
+        for (int expectedValue = 0; expectedValue < postingCount; expectedValue++) {
+            Fixture fixture = new Fixture(Long.MAX_VALUE);
+            List<byte[]> postings = new ArrayList<>();
+            for (int value = 0; value < postingCount; value++) {
+                postings.add(fixture.apply(IndexKeys.encodeLong(value), value, true, 1));
+            }
+            fixture.finishWriteBack(fixture.index.freezeChanges());
+            for (int value = 0; value < postingCount; value++) {
+                fixture.apply(IndexKeys.encodeLong(value), value, false, value == expectedValue ? 4 : 2);
+            }
+
+            for (boolean descending : List.of(false, true)) {
+                assertThat(fixture.readAll(3, ranges, null, descending, 2))
+                        .containsExactly(postings.get(expectedValue));
+            }
+        }
+    }
+
     @Property(seed = "1", tries = 100)
     void skipsNoWordThatFuzzySearchMatches(@ForAll long seed) {
         Random random = new Random(seed);
