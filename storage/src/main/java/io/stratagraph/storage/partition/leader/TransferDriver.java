@@ -47,6 +47,11 @@ final class TransferDriver {
 
     private static final long MAX_BACKLOG_BYTES = 2 << 20;
 
+    /** The delay after a page, as a multiple of its duration. It leaves the nodes time for requests, and grows with their load. */
+    private static final int PAGE_DELAY_FACTOR = 2;
+
+    private static final long MAX_PAGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     /** About what one call replays, and so what writes wait for. */
     private static final int MAX_FROZEN_REPLAY_COUNT = 1024;
 
@@ -156,6 +161,7 @@ final class TransferDriver {
         if (reader.isFinished()) {
             return sent.thenRun(() -> channels.values().forEach(TargetChannel::endCopy));
         }
+        long pageStartNanos = loop.getNanos();
         return loop.runInBackground(() -> reader.readPage(PAGE_ENTRY_COUNT))
                 .thenCompose(page -> sent.thenCompose(_ -> {
                     requireValidTransfer();
@@ -165,7 +171,9 @@ final class TransferDriver {
                             .removeIf(mutation -> mutation instanceof Mutation.PutClaim claim
                                     && schema.hasDroppedIndex(claim.key().getIndexId()));
                     routeMutations(Version.getLastAt(snapshotTimestamp), page.mutations(), page.byteCount());
-                    return copyPages(reader);
+                    long delayNanos =
+                            Math.min(PAGE_DELAY_FACTOR * (loop.getNanos() - pageStartNanos), MAX_PAGE_DELAY_NANOS);
+                    return loop.delay(delayNanos).thenCompose(_ -> copyPages(reader));
                 }));
     }
 
