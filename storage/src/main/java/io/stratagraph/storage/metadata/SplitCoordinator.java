@@ -300,7 +300,7 @@ public final class SplitCoordinator implements AutoCloseable {
         SplitPlanner planner = new SplitPlanner(map, memberNames);
         List<Integer> wide = memberNames.isEmpty() ? List.of() : planner.listWidePartitions();
         Optional<Integer> due = (wide.isEmpty() ? usage.listLargePartitions(map, policy.maxPartitionBytes()) : wide)
-                .stream().filter(planner::hasIdleSender).findFirst();
+                .stream().filter(planner::hasIdleSourceNodes).findFirst();
         String obstacle = findObstacle(status);
         leader.getPlacement().setSplitDue(!wide.isEmpty() && obstacle == null && cancellationCount == 0 && !isBlocked);
         if (due.isEmpty()) {

@@ -70,11 +70,14 @@ public final class SplitPlanner {
                         .orElseThrow());
     }
 
-    /** Returns whether the preferred leader of {@code source} sends no copy, so that a node sends one at a time. */
-    public boolean hasIdleSender(int source) {
+    /**
+     * Returns whether no node of {@code source} has a replica of a partition that is being split. A cluster of three nodes thus runs one split
+     * at a time; see journal/measurements/growth.md.
+     */
+    public boolean hasIdleSourceNodes(int source) {
         return map.slots().listPartitions(State.INCOMING).stream()
-                .noneMatch(target ->
-                        getPreferredLeader(SplitRules.getSource(map, target)).equals(getPreferredLeader(source)));
+                .allMatch(target -> Collections.disjoint(
+                        map.listReplicas(SplitRules.getSource(map, target)), map.listReplicas(source)));
     }
 
     /** Returns whether each node of {@code targets} receives less than one whole copy, summed over the splits that run. */
@@ -141,10 +144,6 @@ public final class SplitPlanner {
         return map.partitions().stream()
                 .filter(placement -> !map.slots().hasState(placement.id(), State.RETIRED)
                         && !map.slots().isSplitting(placement.id()));
-    }
-
-    private String getPreferredLeader(int partition) {
-        return map.getPlacement(partition).listTargets().getFirst();
     }
 
     private boolean isWide(int partition) {

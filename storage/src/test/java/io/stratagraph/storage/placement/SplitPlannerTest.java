@@ -20,7 +20,7 @@ class SplitPlannerTest {
     private ClusterMap map;
 
     @ParameterizedTest
-    @CsvSource({"3, 3, 9, 1", "3, 6, 60, 2", "12, 24, 60, 3", "60, 60, 120, 2"})
+    @CsvSource({"3, 3, 9, 3", "3, 6, 60, 6", "12, 24, 60, 6", "60, 60, 120, 4"})
     void growsInFewRoundsWithoutOverloadingANode(
             int oldNodeCount, int partitionCount, int nodeCount, int maxRoundCount) {
         createMap(oldNodeCount, partitionCount);
@@ -33,6 +33,10 @@ class SplitPlannerTest {
                                 .sum())
                         .isLessThan(2);
             }
+            assertThat(map.listServingPartitions().stream()
+                            .filter(placement -> map.slots().isSplitting(placement.id()))
+                            .flatMap(placement -> placement.replicas().stream()))
+                    .doesNotHaveDuplicates();
             finishSplits();
         }
 
@@ -63,14 +67,14 @@ class SplitPlannerTest {
 
     @Test
     void cancellationLeavesTheOtherSplits() {
-        createMap(3, 3);
-        beginSplits(9);
-        List<Integer> otherTargets = SplitRules.listTargets(map, 1);
+        createMap(6, 6);
+        beginSplits(18);
+        List<Integer> otherTargets = SplitRules.listTargets(map, 3);
 
         map = SplitRules.cancelSplit(map, 0, SplitRules.listTargets(map, 0).getFirst());
 
         assertThat(map.slots().isSplitting(0)).isFalse();
-        assertThat(SplitRules.listTargets(map, 1)).isNotEmpty().isEqualTo(otherTargets);
+        assertThat(SplitRules.listTargets(map, 3)).isNotEmpty().isEqualTo(otherTargets);
     }
 
     /** Begins splits until the next must wait, and returns their number. */
@@ -78,7 +82,7 @@ class SplitPlannerTest {
         for (int splitCount = 0; ; splitCount++) {
             SplitPlanner planner = new SplitPlanner(map, listNodeNames(nodeCount));
             Integer source = planner.listWidePartitions().stream()
-                    .filter(planner::hasIdleSender)
+                    .filter(planner::hasIdleSourceNodes)
                     .findFirst()
                     .orElse(null);
             if (source == null) {

@@ -55,7 +55,9 @@ class AutomaticSplitTest {
         StatusReport status = getStatus();
         assertThat(status.attention()).isEmpty();
         assertThat(front.view().getMap().slots().getEntries()).hasSize(24);
-        assertThat(maxIncomingCount).as("both sources are copied at once").isEqualTo(24);
+        assertThat(maxIncomingCount)
+                .as("sources that share nodes are copied in turn")
+                .isEqualTo(12);
         assertThat(status.partitions().stream()
                         .collect(Collectors.groupingBy(StatusReport.Partition::leader, Collectors.counting()))
                         .values())
