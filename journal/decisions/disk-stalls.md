@@ -37,6 +37,19 @@ The same probe ran for 3.5 s while RocksDB deleted the 384 MiB that a compaction
 
 The space of those files is free some seconds later. Above half of the store's size they are deleted at once, as before. A file with a second hard link is never truncated.
 
+## Five minutes of traffic
+
+One run with these changes: 1 front, 3 storage and 1 index node on 7 reserved cores, with the front cache, 13 million edges and storage heaps of about 1.3 GB. It sent 14,000 operations/s with 40% writes for 326 s, and no request failed.
+It had three rounds of flushes and one compaction. Its answers were not checked; those of a shorter run afterwards were, and `graph verify` was clean. There is no such run without the changes.
+
+| p99, ms | Reads | Writes |
+| --- | --- | --- |
+| The whole run | 6.4 | 13.0 |
+| During a flush on any node and for 0.3 s after it, which was 3% of the requests | 8.2 | 20.5 |
+
+Syncs above 17 ms, and up to 68 ms, still occurred in eight seconds. One was during a flush, and none during the compaction. The longest hit all three nodes at the same instant, and other work shared the disk, so **their cause is unknown.**
+Young pauses of storage nodes averaged 3.3 ms.
+
 ## Not built
 
 | Option | Reason |

@@ -28,7 +28,7 @@ and without recovery epochs. Its three scenarios are safe in 92,372 to 706,920 s
 | Index replicas | A pull reports the seal | A pull at the end of a retired log names the targets | Before the switch, the fixed lease alone keeps a replica from becoming fresh |
 | Replicas of a target | A majority | All must have the copy | Otherwise a lost majority takes data that every replica of the source has had for months |
 | Commit digests | The first target inherits them | The freeze and the activation count as a common commit, and one empty transaction in all partitions precedes a deletion | Inherited digests would have to travel in the released layout of a recovery report, through any number of splits |
-| Concurrency | One transfer per node | A node sends one copy and receives about one | One per cluster came first, since it needs no reservations of disk space, but 120 full partitions would have taken days |
+| Concurrency | One transfer per node | Sources share no node, and a node receives about one copy | One per cluster came first, since it needs no reservations of disk space, but 120 full partitions would have taken days |
 
 A target refuses snapshots from before the copy. A small partition is copied in milliseconds, which would have failed every open `g.tx()`, so the freeze waits until the copy is 5 s old.
 The commit of a `g.tx()` that meets the freeze is repeated from the same snapshot.
@@ -74,7 +74,7 @@ A write that meets no split pays one comparison of the split's phase when it is 
 
 ## What remains
 
-- A copy has no rate limit, and raises the latency of requests wherever the CPU is short.
+- A copy pauses after each page, but still raises the latency of requests wherever the CPU is short.
 - The capacity of a grown cluster with one core per node was compared only by its CPU, and no partition exceeded the memory.
 - A new leader of the source starts the copy again, so a rolling restart cancels it.
 - A node that started with few replicas keeps few loops until it restarts.

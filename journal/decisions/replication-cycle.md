@@ -51,7 +51,7 @@ The cluster had 1 million edges, 90% writes and the front cache. The load averag
 | A follower does not preload the rows of a prepare | -0.2% ± 0.5 | |
 | [Key filters](key-filters.md), for comparison | -5.4% ± 0.6 | -4.0% ± 0.4 |
 
-I expected aligned syncs to save a tenth, as the shared log of an earlier prototype did. They saved 5 to 15% of the loop's wake-ups, and no CPU time. Running them in turn gains under 1% of an operation,
+I expected aligned syncs to save a tenth, as the shared log of an earlier prototype did. In alternating slices they saved about 15% of the loop's wake-ups, but here no CPU time. Running them in turn gains under 1% of an operation,
 but makes each commit wait for two syncs, and one slow sync delays the other log. The commit "Try aligned syncs and held prepares" has all variants but that one.
 
 ## Bulk loads

@@ -21,8 +21,22 @@ The next attempt began 30 s later, as the run ended. Whether a long copy can be 
 
 A copy has no rate limit, so it takes whatever CPU its nodes have. That is the likely cause; no run isolated it.
 
-One remedy was tried and not kept: a delay after each page in `TransferDriver.copyPages`, of twice the page's duration and at most 200 ms. It passed the split tests and 120 seeds.
+One remedy was at first not kept: a delay after each page in `TransferDriver.copyPages`, of twice the page's duration and at most 200 ms. It passed the split tests and 120 seeds.
 Its only run had no reserved cores, at a load of 105, and compares with none of the above: the copies took 23 s, and 59,228 of 390,000 requests failed from their start until the traffic ended, just after the switches.
+
+### One split per source node, with pauses
+
+That delay is now kept, and automatic splits run together only if their sources share no node. Three nodes thus run one split at a time, and 60 nodes that grow to 120 need four rounds instead of two.
+The two changes were not timed apart. All 15 nodes and the generator ran on 7 cores that other work also used, without the optimizing compiler, at 3,000 operations/s. Single runs, in this order:
+
+| Build | Load average at the end | Failed requests | Frozen, ms | Seconds per copy |
+| --- | --- | --- | --- | --- |
+| Concurrent, no pauses | 54 | 51,631 of 300,000 | 375, 561, 1,003 | 16 to 20, at once |
+| **In turn, with pauses** | 33 | **0 of 300,000**, and no retry | 22, 33, 40 | 5, each |
+| The same, while builds and tests ran on those cores | 86 | **18,934 of 390,000** | 86, 93, 137 | 12, each |
+
+All three ended with 2 leaderships on every node, no wrong answer and clean verifications. Two further runs, one of each build, were discarded: at a load average above 160, they failed most requests of their warm-up, before any node was added.
+**The host's load differed as much as the builds, so the gain is likely but not established.** It needs alternating runs on a quiet host.
 
 ## 3 nodes grown to 9, against 9
 
