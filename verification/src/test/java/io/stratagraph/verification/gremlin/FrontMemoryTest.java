@@ -8,6 +8,7 @@ import io.stratagraph.verification.cluster.TestCluster;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.net.http.WebSocket;
 import java.nio.charset.StandardCharsets;
@@ -260,7 +261,7 @@ class FrontMemoryTest {
         double expectedReadCount = readMetric(readCount) + connectionCount * pipelinedCount;
         Map<String, Object> arguments = Map.of("gremlin", script, "evaluationTimeout", timeoutMillis);
         for (int index = 0; index < connectionCount; index++) {
-            WebSocket socket = WebSocketProbe.CLIENT
+            WebSocket socket = HttpClient.newHttpClient()
                     .newWebSocketBuilder()
                     .buildAsync(URI.create("ws://" + cluster.getEndpoint(0) + "/gremlin"), new WebSocket.Listener() {
                         // Requests no message.

@@ -49,6 +49,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TransactionSessionTest {
     private static final String PYTHON = "NotAvailable Gremlin-Python.3.8.3 3.11.14 Linux.6.1 x86_64";
     private static final String DOTNET = "app gremlin-dotnet.3.8.3 10.0.12 Unix.6.1 X64";
+    private static final HttpClient HTTP_CLIENT = HttpClient.newHttpClient();
     private static final Bytecode COMMIT = GraphOp.TX_COMMIT.getBytecode();
     private static final Bytecode ROLLBACK = GraphOp.TX_ROLLBACK.getBytecode();
 
@@ -405,7 +406,7 @@ class TransactionSessionTest {
                 .headers("Content-Type", mimeType, "Accept", mimeType, "User-Agent", PYTHON)
                 .POST(HttpRequest.BodyPublishers.ofByteArray(WebSocketProbe.encodeRequest(sessionId, bytecode)))
                 .build();
-        HttpResponse<byte[]> response = WebSocketProbe.CLIENT.send(request, HttpResponse.BodyHandlers.ofByteArray());
+        HttpResponse<byte[]> response = HTTP_CLIENT.send(request, HttpResponse.BodyHandlers.ofByteArray());
         return response.statusCode() == 200
                 ? WebSocketProbe.describeResponse(Unpooled.wrappedBuffer(response.body()))
                 : new String(response.body(), StandardCharsets.UTF_8);
