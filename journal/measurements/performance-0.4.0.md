@@ -1,0 +1,58 @@
+# The capacity and latency of release 0.4.0
+
+## Method
+
+`bench capacity` on virtual machines with 32 cores and 128 GiB that ran nothing else: 4 front, 6 storage and 4 index nodes, default settings, and the generator of 0.4.0 for both releases.
+Each section ran on a fresh machine of the same type, and the machines differ by several percent. No answer was wrong. The reported trials had at most 0.2% of their time stolen, unless a section says otherwise.
+
+## String ids and time windows, and uniform keys
+
+`f2477a47` on 2 million edges with `--trials 10`, in alternating runs.
+
+| Case | Version | Operations/s | Per core | Front; storage; index in the median run, us |
+| --- | --- | --- | --- | --- |
+| `--mix windowed` | 0.3.0 | 30,403; 30,385; 31,186 | 3,326; 3,235; 3,323 | 112; 172; 17 |
+| | 0.4.0 | 60,192; 59,669; 55,378 | 3,298; 3,269; 3,089 | 129; 164; 13 |
+| `--start-keys uniform`, one run | 0.3.0 | 54,785 | 6,320 | 66; 82; 10 |
+| | 0.4.0 | 94,424 | 5,555 | 91; 79; 10 |
+
+The windowed mix reaches 1.96 times the capacity, against a goal of 2. Its trials outside the limits are worse than those of the standard mix: single ones near 60,000/s had a p99 of 124 and 201 ms.
+With uniform keys the capacity is 1.7 times as high, and an operation takes 14% more CPU.
+
+## 200 million edges, and the front cache
+
+One search each with `--trials 14`, from copies of one loaded cluster, after 4.8 million operations of warm-up. `4ac528ef` ran on one machine and 0.3.0 on another.
+
+| Version | Operations/s | Per core | Front; storage; index, us | Traversal p50, ms | Key reads on storage | Round trips | Hits at the end |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 48,747 | 4,756 | 78; 97; 35 | 8.6 | 39.7 | 2.22 | |
+| Defaults | 76,509 | 3,768 | 107; 120; 39 | 8.3 | 39.7 | 1.99 | |
+| `--front-cache-percent=25` | 71,945 | 3,655 | 130; 111; 32 | 7.4 | 9.7 | 1.40 | 78%, rising, in 204 MB per front server |
+| `--front-cache-percent=5` | 66,045 | 3,598 | 134; 112; 32 | 7.6 | 11.4 | 1.51 | 73%, full at 64 MB |
+
+- The defaults reach 1.57 times the capacity of 0.3.0, against a goal of 1.8. The search was unsteady: trials passed at up to 92,000/s, and later failed at 75,000.
+- **The cache does not win here, so it stays off.** It removes three quarters of the key reads, but storage saves only 8 us and the front server spends 23 more. Storage still gets about as many messages,
+  since most traversals miss some key. On [2 million edges](capacity-with-threads-and-the-cache.md), with over 99% hits, it gave 1.35 times the capacity.
+- The run does not show a warm cache: after three and a half minutes, the hit ratio was still rising. It also precedes the cheaper fills of [front-cache-loop](front-cache-loop.md).
+- The 5% row stands for 15 billion edges, for which a model gives 83% hits. It has more misses than that.
+- The load took 557 s with 8,589 resent batches and two stalls, against 479 s and 2,342 for 0.3.0. The cause was not examined.
+
+## Query shapes and features
+
+These ran on 7 reserved cores of a busy host, where single figures vary by 30% or more. A run on an idle machine was lost to its timeout of 300 s, within which `bench features` ended for 0.3.0 but not for 0.4.0.
+**The goal that no case is over 20% slower than on 0.3.0 is missed.**
+
+| `bench features`, size 10,000 | 0.3.0, two runs, ms | `f2477a47`, one run, ms |
+| --- | --- | --- |
+| Reads in one `g.tx()` | 9,946; 10,672 | 43,065 |
+| Index searches and writes in one `g.tx()` | 6,587; 7,269 | 32,971 |
+| Text search by words | 89; 82 | 484 |
+| Text search by prefix | 68; 60 | 697 |
+| Read a list property | 3.2; 3.5 | 7.9 |
+| Append to a list property | 38; 29 | 45 |
+| Add to a set property | 32; 35 | 56 |
+| Filter by meta-property | 8.3; 8.0 | 12.9 |
+| Upsert by a unique value | 881; 819 | 254 |
+
+In `bench shapes`, the best of two runs of `4ac528ef` against the best of three of 0.3.0, `subgraph` is 1.3 to 1.5 times slower on all four interfaces, and `triangles` 1.3 to 1.7 times on three. Ten other shapes
+are over 20% slower on one or two interfaces, which these runs cannot tell from noise. Breadth-first search, `union`, the vertex scan, `mergeE` and `mergeV` by id or unique value take 0.3 to 0.7 of their time.
