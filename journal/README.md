@@ -176,6 +176,7 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [capacity-of-the-first-changes](measurements/capacity-of-the-first-changes.md) | The joint gain of request templates and the write path over 0.3.0 |
 | [capacity-with-threads-and-the-cache](measurements/capacity-with-threads-and-the-cache.md) | Twice the capacity of 0.3.0, and the cache winning on a small graph |
 | [performance-0.4.0](measurements/performance-0.4.0.md) | Release 0.4.0 against 0.3.0, and the front cache on 200 million edges |
+| [breadth-0.4.0](measurements/breadth-0.4.0.md) | Each new feature of 0.4.0 through its interfaces, on a small and a ten times larger input |
 | [front-cache-loop](measurements/front-cache-loop.md) | The cache's loop on 30 machines, its limit on changes, cold starts, and why the cache is off by default |
 | [lane-timers-at-180-partitions](measurements/lane-timers-at-180-partitions.md) | Work of a front server that grew with the partitions and the pending calls |
 | [cache-splits-and-stable-timestamps-under-test](measurements/cache-splits-and-stable-timestamps-under-test.md) | The front cache, splits and stable timestamps under an independent test |
