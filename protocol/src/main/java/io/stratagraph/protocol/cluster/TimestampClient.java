@@ -515,12 +515,14 @@ final class TimestampClient {
             hasLastRoundFailed = true;
             batch.failedRoundCount++;
             batch.hasStalledMinority |= hasTimedOut && 2 * reachedNames.size() > knownVoters.size();
-            if (loop.getNanos() - batch.deadlineNanos
-                    < (batch.hasStalledMinority ? PartitionRoute.MAX_ELECTION_DELAY_NANOS : 0)) {
+            long overdueNanos = loop.getNanos() - batch.deadlineNanos;
+            if (overdueNanos >= 0) {
+                view.notifyDecommissionedNodes();
+            }
+            if (overdueNanos < (batch.hasStalledMinority ? PartitionRoute.MAX_ELECTION_DELAY_NANOS : 0)) {
                 loop.schedule(batch.backOff(MIN_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS), new Round(batch)::start);
                 return;
             }
-            view.notifyDecommissionedNodes();
             finishBatch(batch);
             StratagraphException error = StratagraphException.retryable(
                     "The metadata partition has no confirmed leader: of voters=%s, only %s responded. `cluster status` says what to do.%s"
