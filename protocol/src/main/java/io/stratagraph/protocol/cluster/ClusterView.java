@@ -13,6 +13,7 @@ import io.stratagraph.runtime.RpcMethod;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -520,13 +521,13 @@ public final class ClusterView implements AutoCloseable {
     }
 
     /**
-     * Makes {@code newMap} current. The {@code reachedNodes} have just responded. */
-    void install(ClusterMap newMap, List<String> reachedNodes) {
+     * Makes {@code newMap} current. The nodes of {@code reachedAddresses} have just responded there. */
+    void install(ClusterMap newMap, Map<String, NodeAddress> reachedAddresses) {
         if (newMap.version() <= map.version() || (newMap.isPlaced() && !selector.requireCluster(newMap.clusterId()))) {
             return;
         }
         LOG.debug("Installing cluster map version={}", newMap.version());
-        addresses.update(map, newMap, reachedNodes);
+        addresses.update(map, newMap, reachedAddresses);
         map = newMap;
         ignoreDecommissionedNodes(newMap);
         hintedReplicas.clear();

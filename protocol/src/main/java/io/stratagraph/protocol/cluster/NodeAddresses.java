@@ -3,7 +3,6 @@ package io.stratagraph.protocol.cluster;
 import io.stratagraph.runtime.NodeAddress;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.BiConsumer;
@@ -61,15 +60,16 @@ final class NodeAddresses {
     }
 
     /**
-     * The {@code reachedNodes} have just responded at their known addresses, and keep those until their entry in the map changes: if the voters have moved, they can register only through these addresses.
+     * The nodes of {@code reachedAddresses} have just responded there, and keep those addresses until their entry in the map changes: if the voters have moved, they can register only through these addresses.
      */
-    void update(ClusterMap previousMap, ClusterMap map, List<String> reachedNodes) {
+    void update(ClusterMap previousMap, ClusterMap map, Map<String, NodeAddress> reachedAddresses) {
         alternatives.clear();
         for (NodeInfo node : map.nodes()) {
             NodeInfo previous = previousMap.findNode(node.name());
-            if (previous == null
-                    ? !reachedNodes.contains(node.name())
-                    : !previous.address().equals(node.address())) {
+            NodeAddress reachedAddress = reachedAddresses.get(node.name());
+            if (previous == null && reachedAddress != null && !node.name().equals(ownName)) {
+                addresses.put(node.name(), reachedAddress);
+            } else if (previous == null || !previous.address().equals(node.address())) {
                 setAddress(node);
             }
         }

@@ -265,7 +265,9 @@ final class TimestampClient {
         }
     }
 
-    private record Reply(String nodeName, TimestampResponse response, long stableTimestamp) {}
+    /** {@code directAddress} is null for a forwarded reply. */
+    private record Reply(
+            String nodeName, @Nullable NodeAddress directAddress, TimestampResponse response, long stableTimestamp) {}
 
     private final class Round {
         private final Batch batch;
@@ -361,7 +363,6 @@ final class TimestampClient {
         /** {@code directAddress} is null for a forwarded call. */
         private void awaitResponse(
                 String nodeName, @Nullable NodeAddress directAddress, CompletableFuture<StableResponse> call) {
-            boolean isForwarded = directAddress == null;
             outstandingNames.add(nodeName);
             CompletableFuture<StableResponse> attempt = new CompletableFuture<>();
             attempt.whenComplete((response, error) -> {
@@ -370,14 +371,14 @@ final class TimestampClient {
                         && (error instanceof CancellationException || ReplicaMonitor.isLinkFailure(error))) {
                     view.reportUnreached(nodeName, directAddress);
                 }
-                onResponse(nodeName, isForwarded, response);
+                onResponse(nodeName, directAddress, response);
             });
             timeoutActions.add(() -> attempt.cancel(false));
             call.whenComplete((response, error) -> {
                 if (error != null) {
                     attempt.completeExceptionally(Futures.unwrap(error));
                 } else if (!attempt.complete(response) && !batch.isFinished) {
-                    addReply(nodeName, isForwarded, response);
+                    addReply(nodeName, directAddress, response);
                 }
             });
         }
@@ -392,6 +393,17 @@ final class TimestampClient {
             return false;
         }
 
+        /** Returns the address at which each replica has responded directly, also after the timeout of the round. */
+        private Map<String, NodeAddress> collectReachedAddresses() {
+            Map<String, NodeAddress> addressesByName = new HashMap<>();
+            for (Reply reply : replies) {
+                if (reply.directAddress != null) {
+                    addressesByName.put(reply.nodeName, reply.directAddress);
+                }
+            }
+            return addressesByName;
+        }
+
         private List<String> listReachedNames() {
             return replies.stream()
                     .map(Reply::nodeName)
@@ -400,12 +412,13 @@ final class TimestampClient {
                     .toList();
         }
 
-        private void onResponse(String nodeName, boolean isForwarded, @Nullable StableResponse response) {
+        private void onResponse(
+                String nodeName, @Nullable NodeAddress directAddress, @Nullable StableResponse response) {
             outstandingNames.remove(nodeName);
             if (outstandingNames.isEmpty() && timer != null) {
                 timer.cancel();
             }
-            if (response != null && !isForwarded) {
+            if (response != null && directAddress != null) {
                 unreachedNames.remove(nodeName);
                 silentNames.remove(nodeName);
             }
@@ -419,18 +432,19 @@ final class TimestampClient {
                 return;
             }
             if (!batch.isFinished) {
-                addReply(nodeName, isForwarded, response);
+                addReply(nodeName, directAddress, response);
             }
             if (outstandingNames.isEmpty() && !batch.isFinished) {
                 retryRound();
             }
         }
 
-        private void addReply(String nodeName, boolean isForwarded, @Nullable StableResponse stableResponse) {
+        private void addReply(
+                String nodeName, @Nullable NodeAddress directAddress, @Nullable StableResponse stableResponse) {
             if (stableResponse != null && !hasReplyFrom(nodeName)) {
                 TimestampResponse response = stableResponse.response();
-                hasForwardedReply |= isForwarded;
-                replies.add(new Reply(nodeName, response, stableResponse.stableTimestamp()));
+                hasForwardedReply |= directAddress == null;
+                replies.add(new Reply(nodeName, directAddress, response, stableResponse.stableTimestamp()));
                 view.addReplicaHints(response.replicaHints());
                 for (Reply reply : replies) {
                     Grant grant = reply.response.grant();
@@ -491,7 +505,7 @@ final class TimestampClient {
             }
             finishBatch(batch);
             if (grant.map() != null) {
-                view.install(grant.map(), listReachedNames());
+                view.install(grant.map(), collectReachedAddresses());
             }
             // A later round may have installed a newer map. A write under its schema must start above every snapshot of
             // the older schema, or it could commit below a search that relies on an index that the write skips.

@@ -9,6 +9,7 @@ import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampResponse;
 import io.stratagraph.protocol.cluster.MetadataProtocol.Voter;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.simulation.NetworkConditions;
 import io.stratagraph.simulation.SimulatedMessage;
 import java.time.Duration;
@@ -141,6 +142,28 @@ class TimestampClientTest {
 
             assertThat(timestamp).isCompletedWithValueMatching(value -> value > earlierTimestamp);
         }
+    }
+
+    /** All voters have moved, and the map has their former addresses until they register again. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 200, 600})
+    void keepsTheAddressesThatRespondedWhenTheFirstMapIsOutdated(long latencyMillis) {
+        ClusterMap outdatedMap = ClusterMap.EMPTY;
+        for (String name : ScriptedReplicas.NAMES) {
+            NodeAddress formerAddress =
+                    replicas.simulation.addNode("former-" + name).getAddress();
+            outdatedMap = outdatedMap.withNode(new NodeInfo(name, NodeRole.STORAGE, formerAddress, formerAddress, ""));
+        }
+        grantedMap = outdatedMap.withVersion(1);
+        replicas.simulation
+                .getNetwork()
+                .setConditions(NetworkConditions.RELIABLE.withLatency(
+                        Duration.ofMillis(latencyMillis), Duration.ofMillis(latencyMillis + 1)));
+
+        long firstTimestamp = replicas.callAndWait(() -> client.getTimestampAbove(0));
+
+        assertThat(replicas.view.getMap().version()).isEqualTo(1);
+        assertThat(replicas.callAndWait(() -> client.getTimestampAbove(0))).isGreaterThan(firstTimestamp);
     }
 
     @Test
