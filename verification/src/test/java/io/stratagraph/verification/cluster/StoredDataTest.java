@@ -11,8 +11,10 @@ import io.stratagraph.verification.differential.CanonicalForm;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.tinkerpop.gremlin.driver.Client;
 import org.apache.tinkerpop.gremlin.driver.Result;
@@ -37,11 +39,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 class StoredDataTest {
     private static final Path RELEASES = Path.of("stored-data");
     private static final int VERTICES_PER_BATCH = 12;
+    private static final Pattern CURSOR = Pattern.compile("(?<=\"cursor\":\")(\\w{32})[^\"]*");
 
     private static final List<String> READS = List.of(
             "g.V()",
             "g.V().outE()",
             "g.V().inE()",
+            "g.E().count()",
             "g.E('edge-1', 'edge-2')",
             "g.V(1L).inE('paid').order().by('time', desc).limit(3).values('time').fold()",
             "g.V(7L).outE('paid').where(inV().hasId(1L))");
@@ -53,6 +57,14 @@ class StoredDataTest {
             "g.V().has('account', 'flagged', true)",
             "g.V().has('account', 'seen', gt(datetime('2026-01-01T00:00:00Z')))",
             "g.V().has('account', 'tag', 'b')");
+
+    private static final List<String> COMPOSITE_AND_EDGE_SEARCHES = List.of(
+            "g.V().has('card', 'issuer', 'north')",
+            "g.V().has('card', 'issuer', 'north').has('serial', gt(11L))",
+            "g.V().has('card', 'issuer', 'south').has('serial', 12L)",
+            "g.E().has('paid', 'amount', gt(3.0d))",
+            "g.E().has('holds', 'role', 'owner')",
+            "g.E().has('holds', 'role', 'guest').has('since', 15L)");
 
     @TempDir
     private Path directory;
@@ -70,6 +82,9 @@ class StoredDataTest {
     void opensDataDirectory(Path release) throws Exception {
         try (TestCluster cluster = StoredClusters.startCopy(release, directory)) {
             assertIdempotencyKey(cluster, release);
+            if (Files.exists(release.resolve("changes.jsonl"))) {
+                assertChangeFeed(cluster, release);
+            }
             if (Files.exists(release.resolve("interrupted.gremlin"))) {
                 assertAndDropInterruptedWrites(cluster, release);
             }
@@ -118,9 +133,13 @@ class StoredDataTest {
         }
     }
 
-    /** Only a cluster of release 0.1.0 takes the latest version by itself; any other can still return to release 0.3.0. */
+    /** Only a cluster of release 0.1.0 takes the latest version by itself; one of 0.2.0 or 0.3.0 can still return to 0.3.0. */
     private static void assertFeatureVersion(TestCluster cluster, Path release) {
-        FeatureVersion expected = release.endsWith("0.1.0") ? FeatureVersion.LATEST : FeatureVersion.OLDEST_SERVED;
+        FeatureVersion expected = switch (release.getFileName().toString()) {
+            case "0.1.0" -> FeatureVersion.LATEST;
+            case "0.4.0" -> FeatureVersion.ONLINE_GROWTH;
+            default -> FeatureVersion.OLDEST_SERVED;
+        };
         assertThat(cluster.runSuccessfully("cluster", "status", "--json"))
                 .contains("\"feature_version\":" + expected.getNumber());
         assertThat(cluster.runSuccessfully("cluster", "upgrade", "finalize"))
@@ -139,6 +158,33 @@ class StoredDataTest {
         } else {
             assertThat(other.errorOutput()).startsWith("INVALID_REQUEST");
         }
+    }
+
+    /** The feed starts with the lines that the release returned, and continues after a cursor that it returned. */
+    private static void assertChangeFeed(TestCluster cluster, Path release) throws IOException {
+        List<String> storedLines = Files.readAllLines(release.resolve("changes.jsonl"));
+        String firstCursor = CURSOR.matcher(storedLines.getFirst())
+                .results()
+                .findFirst()
+                .orElseThrow()
+                .group();
+        String[] expected =
+                storedLines.stream().map(StoredDataTest::removeCursorSuffix).toArray(String[]::new);
+
+        assertThat(readChanges(cluster, "earliest")).startsWith(expected);
+        assertThat(readChanges(cluster, firstCursor)).startsWith(Arrays.copyOfRange(expected, 1, expected.length));
+    }
+
+    private static List<String> readChanges(TestCluster cluster, String cursor) {
+        return cluster.runSuccessfully("changes", "tail", "--from=" + cursor, "--until-current")
+                .lines()
+                .map(StoredDataTest::removeCursorSuffix)
+                .toList();
+    }
+
+    /** Only the first 32 digits of a cursor outlast a restart of the whole cluster. */
+    private static String removeCursorSuffix(String line) {
+        return CURSOR.matcher(line).replaceFirst("$1");
     }
 
     /** The kill has left transactions prepared, and the claim of a session whose transaction is gone. */
@@ -164,13 +210,8 @@ class StoredDataTest {
     private static void assertWholeGraph(TestCluster cluster, Path release) throws IOException, InterruptedException {
         GraphTraversalSource reference = createReference(release);
         Client client = cluster.openDriver(0).connect();
-        CanonicalForm form = new CanonicalForm(true);
-        for (String read : Stream.concat(READS.stream(), SEARCHES.stream()).toList()) {
-            assertThat(form.formatResults(submitScript(client, read)))
-                    .as(read)
-                    .isNotEmpty()
-                    .isEqualTo(form.formatResults(evaluateScript(reference, read)));
-        }
+        assertResults(client, reference, READS);
+        assertResults(client, reference, SEARCHES);
         for (String search : SEARCHES) {
             assertThat(cluster.runSuccessfully("query", search + ".explain()"))
                     .containsPattern("index account|unique claim");
@@ -186,6 +227,9 @@ class StoredDataTest {
         assertThat(actual.indexes()).containsExactlyInAnyOrderElementsOf(expected.indexes());
         assertThat(actual.edgeOrders()).isEqualTo(expected.edgeOrders());
         assertThat(actual.expiryRules()).containsExactlyInAnyOrderElementsOf(expected.expiryRules());
+        if (expected.indexes().stream().anyMatch(index -> index.types().size() > 1)) {
+            assertCompositeAndEdgeIndexes(cluster, client, reference);
+        }
         if (!expected.expiryRules().isEmpty()) {
             cluster.runSuccessfully("query", "g.addV('login').property(id, 'old').property('last_seen', 1700000000L)");
             waitUntilEmpty(cluster, "g.V('old')");
@@ -198,6 +242,31 @@ class StoredDataTest {
                 .startsWith("CONSTRAINT_VIOLATION");
         cluster.runSuccessfully("query", addAccount.formatted("4"));
         cluster.runSuccessfully("index", "verify");
+    }
+
+    private static void assertCompositeAndEdgeIndexes(
+            TestCluster cluster, Client client, GraphTraversalSource reference) {
+        assertResults(client, reference, COMPOSITE_AND_EDGE_SEARCHES);
+        for (String search : COMPOSITE_AND_EDGE_SEARCHES) {
+            assertThat(cluster.runSuccessfully("query", search + ".explain()"))
+                    .containsPattern("index (card|edge)|unique claim");
+        }
+        String addCard = "g.addV('card').property('issuer', '%s').property('serial', %dL)";
+        assertThat(cluster.runCommand("query", addCard.formatted("north", 11)).errorOutput())
+                .startsWith("CONSTRAINT_VIOLATION");
+        assertThat(cluster.runCommand("query", addCard.formatted("south", 12)).errorOutput())
+                .startsWith("CONSTRAINT_VIOLATION");
+        cluster.runSuccessfully("query", addCard.formatted("north", 12));
+    }
+
+    private static void assertResults(Client client, GraphTraversalSource reference, List<String> reads) {
+        CanonicalForm form = new CanonicalForm(true);
+        for (String read : reads) {
+            assertThat(form.formatResults(submitScript(client, read)))
+                    .as(read)
+                    .isNotEmpty()
+                    .isEqualTo(form.formatResults(evaluateScript(reference, read)));
+        }
     }
 
     private static GraphTraversalSource createReference(Path release) throws IOException {

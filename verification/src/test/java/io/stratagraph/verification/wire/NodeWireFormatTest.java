@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the node-to-node messages with the golden file of the wire version; {@code bin/write-wire-format} writes it. */
 class NodeWireFormatTest {
-    private static final int LAST_RELEASED_WIRE_VERSION = 4;
+    private static final int LAST_RELEASED_WIRE_VERSION = 5;
 
     /** The types that messages carry inside byte arrays. */
     private static final List<Class<?>> EMBEDDED_TYPES = List.of(
@@ -69,7 +69,7 @@ class NodeWireFormatTest {
 
     /** A sealed type or an enum may gain alternatives at its end, which nodes send only under a later feature version. */
     @ParameterizedTest
-    @ValueSource(ints = {3, LAST_RELEASED_WIRE_VERSION})
+    @ValueSource(ints = {3, 4, LAST_RELEASED_WIRE_VERSION})
     void keepsEveryReleasedLayout(int wireVersion) throws Exception {
         List<String> currentLines = describeMessages().lines().toList();
         String description = Files.readString(Path.of("wire-format", "version-" + wireVersion + ".txt"));
