@@ -180,6 +180,7 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [front-cache-loop](measurements/front-cache-loop.md) | The cache's loop on 30 machines, its limit on changes, cold starts, and why the cache is off by default |
 | [lane-timers-at-180-partitions](measurements/lane-timers-at-180-partitions.md) | Work of a front server that grew with the partitions and the pending calls |
 | [cache-splits-and-stable-timestamps-under-test](measurements/cache-splits-and-stable-timestamps-under-test.md) | The front cache, splits and stable timestamps under an independent test |
+| [black-box-check-0.4.0](measurements/black-box-check-0.4.0.md) | Indexes, the cache, splits, the feed and the upgrade of 0.4.0 under an independent checker |
 | [failures-at-peak-traffic](measurements/failures-at-peak-traffic.md) | The `peak_*` scenarios of the fault runner |
 
 ## Verification

@@ -121,8 +121,8 @@ class Node:
         run_program("cp", "--sparse=always", self.image_path, self.old_image_path)
 
     def restore_old_disk(self) -> None:
-        """Requires an unmounted disk. Consumes the copy of `save_disk`."""
-        self.old_image_path.replace(self.image_path)
+        """Requires an unmounted disk. Keeps the copy of `save_disk`."""
+        run_program("cp", "--sparse=always", "--remove-destination", self.old_image_path, self.image_path)
         self.mount_disk()
 
 

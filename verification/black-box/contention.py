@@ -57,14 +57,20 @@ class ComponentWorkload(Workload):
         second_values = range(self.UNIQUE_VALUE_COUNT if first == "u" else self.VALUE_COUNT)
         searches = [f"{start}.has('{first}',{first_value}).has('{second}',{value}).{identity}" for value in second_values]
         searches.append(f"{start}.has('{first}',{first_value}).{identity}")
+        direction = random.choice(["asc", "desc"])
+        searches.append(f"{start}.has('{first}',gte(0)).order().by('{first}',{direction}).limit(1).values('{first}')")
         rows = f"{direct}.project('id','first','second').by({identity})" + "".join(
             f".by(coalesce(values('{key}'),constant(-1)))" for key in (first, second))
         keys = [f"q{index}" for index in range(len(searches) + 1)]
-        response = self.send(f"g.inject(0).project({repr(keys)[1:-1]})" + "".join(f".by(__.{steps}.fold())" for steps in [*searches, rows]))
+        # The hops delay the searches, which then need the postings that were retired after their snapshot.
+        source = f"V('pair0').repeat(out('link')).times({random.choice([5, 30, 150])})" if random.random() < 0.2 else "inject(0)"
+        response = self.send(f"g.{source}.project({repr(keys)[1:-1]})" + "".join(f".by(__.{steps}.fold())" for steps in [*searches, rows]))
         if response.outcome != OK:
             return
         self.counts["compared searches"] += len(searches)
-        *results, stored = (response.data[0][key] for key in keys)
+        *results, extreme, stored = (response.data[0][key] for key in keys)
+        if extreme != sorted((row["first"] for row in stored if row["first"] >= 0), reverse=direction == "desc")[:1]:
+            self.report_violation("an ordered search differs from the direct reads", response=response)
         for result, value in zip(results, [*second_values, None]):
             if sorted(result) != sorted(row["id"] for row in stored if row["first"] == first_value and value in (None, row["second"])):
                 self.report_violation("a search differs from the direct reads", response=response)

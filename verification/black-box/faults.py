@@ -14,6 +14,7 @@ from typing import Any
 import differential
 import groups
 import keys
+import ranges
 from clients import OK, HttpClient, WebSocketClient, send_script
 from cluster import Cluster, Node, wait_until
 from lifecycle import FilterWorkload
@@ -24,6 +25,7 @@ REQUIRED_INDEXES: list[dict[str, Any]] = [
     # Expiry and `vertex drop` must retire the postings of this one.
     {"element": "edge", "property": "weight", "type": "long"},
     *differential.INDEXES,
+    *ranges.INDEXES,
     keys.INDEX,
 ]
 # A schema change drops or adds one of these.
@@ -154,6 +156,7 @@ class Faults:
         for node in nodes:
             node.cut_power()
         for node in nodes:
+            node.save_disk()
             node.mount_disk()
             node.start()
 
@@ -254,7 +257,7 @@ class Faults:
         self.split_cases = self.split_cases or random.sample(
             [(step, victim) for step in SPLIT_STEPS for victim in ("source", "target", "metadata")], 3 * len(SPLIT_STEPS))
         step, victim = self.split_cases.pop()
-        fault = random.choice([self.kill, self.kill, self.old_disk, self.empty_disk, self.cut_power, self.isolate, self.pause])
+        fault = random.choice([self.kill, self.old_disk, self.old_disk, self.empty_disk, self.cut_power, self.isolate, self.pause])
         status = self.fetch_status()
         sources = sorted(status["partitions"], key=lambda partition: partition["first_slot"] - partition["last_slot"])[:random.randint(1, 3)]
         source_id, log = sources[0]["id"], LogFollower(self.cluster)
