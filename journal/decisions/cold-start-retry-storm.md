@@ -12,7 +12,7 @@ Traffic that met a cold cluster at the full rate caused 1.5 million retries in 2
 | The same, after a kill of all nodes under that traffic | 1,345,114 | About 470,000 |
 | 12 nodes on 14 cores after their warm-ups, 15,000/s from a cold generator; front servers with heaps of only 270 MiB | Not recorded | 34,444 |
 
-The last row shows that a complete warm-up is no guarantee. Its cause was not isolated.
+The last row shows that a complete warm-up is no guarantee. Its cause was not isolated. Two of [five later starts](../measurements/failures-at-peak-traffic.md) at 26,044/s also had about 73,000 retries.
 
 On the machines, two front servers had lost two cores each to their hosts, and had run under 2,000 of their 80,000 sample requests. `/health` was 200, because no other front server was ready.
 One of them refused 10,000 to 20,000 requests a second and completed 400. Its sample requests continued for about 6 s, since only completed requests counted as clients.

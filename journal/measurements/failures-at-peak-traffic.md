@@ -1,7 +1,43 @@
 # Failures at peak traffic
 
-Do the [`peak` scenarios](../../docs/guarantees.md#at-peak-traffic) meet their limits? **No row has the three runs on a quiet host that the goal asks for.** Every figure is one run of a development build.
+Do the [`peak` scenarios](../../docs/guarantees.md#at-peak-traffic) meet their limits? **No row has the three runs on a quiet host that the goal asks for.** Six have three runs on reserved cores of a busy host.
 No run had a wrong answer, and no checked history a violation. A series is the highest p99 of each second from the event on, in ms.
+
+## The release's code, on 14 reserved cores
+
+`4f044d2f` with 3 front, 6 storage and 3 index nodes in three zones, heaps of 700 MiB, 1 million edges and no front cache. The fault runner shared their cores. One search of `bench capacity`, at `248ab52c`, gave 37,205/s, although single trials
+passed at up to 55,498/s. So the traffic was 26,044/s, with a p99 of 15 to 18 ms. **The disk was shared** with test suites, which wrote hundreds of MB/s. Each run of a row had a new cluster.
+
+| Scenario | Met | Failed requests | Seconds until the p99 was back | The event's second, ms |
+| --- | --- | --- | --- | --- |
+| `peak_kill_storage` | 3 of 3 | None | 1; 1; 1 | 127; 144; 189 |
+| `peak_kill_metadata` | 3 of 3 | None | 1; 1; 1 | 215; 164; 223 |
+| `peak_kill_front` | 3 of 3 | 48; 46; 41 open writes, and none later | 0; 0; 0 | 21; 18; 23 |
+| `peak_pause_index` | **2 of 3** | None | 0; 0; 0. At the resume: **missed**; 0; 0 | 15; 16; 16 |
+| `peak_pause_storage` | **2 of 3** | 0; 0; **2**, after 1,002; 451; 1,088 retries | 1; 1; 2. At the resume: 1; 1; 1 | 852; 844; 913 |
+| `peak_pause_metadata` | **1 of 3** | None | **Missed**; 2; 2. At the resume: 1; **missed**; 0 | 864; 934; 946 |
+| `peak_kill_index` | 1 of 1 | None | 0 | 15 |
+| `peak_zone`, at 18,603/s | 1 of 1 | 96 open writes; none at the return, whose p99 was up to 221 for 27 s | 1 | 0.5% failed |
+| `peak_overload` | 1 of 1 | 164% of the capacity completed within 100 ms | 1 | |
+| `peak_rolling_storage` | **0 of 1** | None | **6 s** in a row outside the limits, at 21 to 30 | At most 83 |
+| `peak_rolling_front` | **0 of 1** | None, after 7,244 retries | **34 s** in a row outside the limits | At most 190 |
+| `peak_full_restart` | 1 of 1 | About 430,000 in the 19 s after the kill; none once every `/health` was 200 | | 25 to 129 for 12 s after that |
+
+`peak_rolling_index`, `peak_reboot` and `peak_counter` did not run on this code. The time limit of the third cluster ended it before the history of `peak_pause_metadata` was checked; the benchmark's answers were.
+
+- **The failed requests of `peak_pause_storage` are a defect.** All front servers refused reads as unavailable 0.50 s after the pause, 30 to 55 ms before the elections ended. Each had one lane with 8,700 requests/s, so its limit of 4,096 waiting reads
+  is the probable cause; the budget for resent reads would give the same error. At 16,800/s there was no retry. A higher limit was not tried.
+- The first cluster's two misses were single seconds, 5 to 11 s after the event, that delayed mostly writes: 137 ms for writes and 26 for searches, or 63 and 11. Such seconds also occur without a fault. In the other clusters a separate probe
+  saw syncs of 44 to 69 ms in them; it did not run in the first.
+- The second cluster's miss came while other processes used the reserved cores. Its p99 had risen 14 s before the resume.
+- Another process took 4 to 5 of the reserved cores in the worst seconds of `peak_rolling_front`. Without it, the p99 was still 19 to 24 ms, so the row would probably have missed its limit anyway.
+- During a rolling restart of storage nodes, the p99 rises by 3 to 10 ms while a node warms up on about four of the same cores. A front server's warm-up has the same effect, so the shared cores are the probable cause. It was not isolated.
+- The first traffic after the load had 73,982 and 73,127 retries in two of the five clusters, and none in the others. In the first of those, every warm-up had ended, and the front servers shed load for 3 s. No request failed after those seconds.
+
+Of the older scenarios, each ran once at `248ab52c` on those cores, beside one other such cluster. `node_partitions` and `second_restart` passed. `node_failures` met 31 of its 32 limits: 4 s after a front server's kill, one second had a write p99 of 80 ms,
+within a second of a sync of 57 ms. The reproductions of the cold front server, the counter and the single reboot passed once each, on shared cores.
+
+The remaining sections have single runs of earlier development builds.
 
 ## A quiet host
 
