@@ -357,7 +357,12 @@ final class IntentPuller {
             recordFailure(source, nodeName, null, "the log ends at position=" + intents.logEnd());
         } else if (intents.pending() == null) {
             source.postponedTimestamp = readTimestamp;
-            recordFailure(source, nodeName, nodeName, "large writes are prepared but not resolved");
+            if (source.follower.getLag() > 0) {
+                // A retired partition never reports pending writes, and its backlog must drain without a delay per page.
+                recordSuccess(source, nodeName);
+            } else {
+                recordFailure(source, nodeName, nodeName, "large writes are prepared but not resolved");
+            }
         } else {
             recordSuccess(source, nodeName);
         }
