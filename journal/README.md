@@ -164,6 +164,7 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [performance-0.3.0](measurements/performance-0.3.0.md) | What the fixes of release 0.3.0 cost |
 | [boundedness](measurements/boundedness.md) | What grows during an hour of load |
 | [figures-of-earlier-releases](measurements/figures-of-earlier-releases.md) | What the manual reported for releases 0.1.0 to 0.3.0 |
+| [target-on-120-machines](measurements/target-on-120-machines.md) | Two runs at 590,000 operations/s: a collapse of the index tier, the five minutes, and the limits at ten times the size |
 | [thirty-machines](measurements/thirty-machines.md) | The stages of a call on 30 machines, the cache against none, pinned threads and the lag |
 | [time-at-full-size](measurements/time-at-full-size.md) | Where the time goes on 120 machines, against the limits |
 | [capacity-search](decisions/capacity-search.md) | How `bench capacity` searches |
