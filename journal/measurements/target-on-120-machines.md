@@ -17,7 +17,7 @@ The rehearsed build, with the front cache on. 10 machines were left out, and 33 
 
 | Offered per second | Completed | Traversal p50; p99 in ms | Limit |
 | --- | --- | --- | --- |
-| 350,000 | All | About 140; 750 | |
+| 350,000 | All | 133; 692 | |
 | 590,000, with a cold cache | 367,000 | 1,548; failed | Storage reads, at 165,000 keys a second for each front server, and then the index tier |
 | 400,000, for three minutes | 381,000 | 142; failed | [The index tier collapsed](../bugs/index/search-overload.md) |
 | 590,000, with a warm cache | 488,000 | 262; failed | The same |

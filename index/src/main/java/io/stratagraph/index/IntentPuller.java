@@ -358,7 +358,8 @@ final class IntentPuller {
         } else if (intents.pending() == null) {
             source.postponedTimestamp = readTimestamp;
             if (source.follower.getLag() > 0) {
-                // A retired partition never reports pending writes, and its backlog must drain without a delay per page.
+                // A retired partition never reports pending writes, and its backlog must drain without a delay per
+                // page.
                 recordSuccess(source, nodeName);
             } else {
                 recordFailure(source, nodeName, nodeName, "large writes are prepared but not resolved");
