@@ -15,3 +15,11 @@ after the round's timeout of 150 ms confirmed the grant, but did not count as su
 **Cost.** One field per reply.
 
 **Tests.** `TimestampClientTest.keepsTheAddressesThatRespondedWhenTheFirstMapIsOutdated` failed with latencies of 200 and 600 ms before the fix, and passed with 1 ms.
+
+## A second path
+
+With that fix, the data of 0.2.0 once timed out in the same test. Its front server had been ready, and then reached no voter, while the index nodes did. The logs were lost before the
+addresses could be checked, so this cause is inferred from the code: a late response carries hints from an older map, and a hint replaced the map's address with no way back.
+
+The map's address now stays an alternative, and every map that leaves a node's entry unchanged keeps the address that has responded.
+`TimestampClientTest.returnsToTheAddressesOfTheMapAfterOutdatedHints` failed before, with the error of that front server.

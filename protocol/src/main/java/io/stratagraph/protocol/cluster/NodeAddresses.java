@@ -31,13 +31,14 @@ final class NodeAddresses {
         addresses.forEach(action);
     }
 
-    /** Takes an address from a source that may be newer than {@code map}. */
+    /** Takes an address from a source that may be newer or older than {@code map}, whose address stays an alternative. */
     void addHint(NodeInfo node, ClusterMap map) {
         NodeInfo registered = map.findNode(node.name());
         if (registered == null) {
             addAlternative(node);
         } else if (!registered.address().equals(node.address())) {
             setAddress(node);
+            addAlternative(registered);
         }
     }
 
@@ -67,9 +68,10 @@ final class NodeAddresses {
         for (NodeInfo node : map.nodes()) {
             NodeInfo previous = previousMap.findNode(node.name());
             NodeAddress reachedAddress = reachedAddresses.get(node.name());
-            if (previous == null && reachedAddress != null && !node.name().equals(ownName)) {
+            boolean hasMoved = previous != null && !previous.address().equals(node.address());
+            if (!hasMoved && reachedAddress != null && !node.name().equals(ownName)) {
                 addresses.put(node.name(), reachedAddress);
-            } else if (previous == null || !previous.address().equals(node.address())) {
+            } else if (previous == null || hasMoved) {
                 setAddress(node);
             }
         }

@@ -167,6 +167,25 @@ class TimestampClientTest {
     }
 
     @Test
+    void returnsToTheAddressesOfTheMapAfterOutdatedHints() {
+        ClusterMap currentMap = ClusterMap.EMPTY;
+        List<NodeInfo> outdatedHints = new ArrayList<>();
+        for (String name : ScriptedReplicas.NAMES) {
+            NodeAddress address = replicas.getNode(name).getAddress();
+            currentMap = currentMap.withNode(new NodeInfo(name, NodeRole.STORAGE, address, address, ""));
+            NodeAddress formerAddress =
+                    replicas.simulation.addNode("former-" + name).getAddress();
+            outdatedHints.add(new NodeInfo(name, NodeRole.STORAGE, formerAddress, formerAddress, ""));
+        }
+        grantedMap = currentMap.withVersion(1);
+        long firstTimestamp = replicas.callAndWait(() -> client.getTimestampAbove(0));
+
+        replicas.view.addReplicaHints(outdatedHints);
+
+        assertThat(replicas.callAndWait(() -> client.getTimestampAbove(0))).isGreaterThan(firstTimestamp);
+    }
+
+    @Test
     void limitsTheCallsToAFollowerThatFallsBehind() {
         List<SimulatedMessage> heldCalls = new ArrayList<>();
         replicas.simulation
