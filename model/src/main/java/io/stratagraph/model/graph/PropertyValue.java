@@ -51,7 +51,7 @@ public record PropertyValue(Object value, @Nullable Object id, Map<String, Objec
         for (int index = 0; index < count; index++) {
             values[index] = readProperty(reader);
         }
-        return List.of(values);
+        return count < SizedValueList.MIN_VALUE_COUNT ? List.of(values) : new SizedValueList(values);
     }
 
     private static void writeProperty(ByteWriter writer, PropertyValue property) {

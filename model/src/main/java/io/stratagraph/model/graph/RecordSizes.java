@@ -34,12 +34,18 @@ public final class RecordSizes {
         }
         long byteCount = VERTEX_BYTES;
         for (List<PropertyValue> values : vertex.properties().values()) {
-            for (int index = 0; index < values.size(); index++) {
-                PropertyValue value = values.get(index);
-                byteCount += ENTRY_BYTES
-                        + estimateValueBytes(value.value())
-                        + (value.metaProperties().isEmpty() ? 0 : estimateValueBytes(value.metaProperties()));
-            }
+            byteCount += values instanceof SizedValueList sized ? sized.estimateBytes() : sumPropertyBytes(values);
+        }
+        return byteCount;
+    }
+
+    static long sumPropertyBytes(List<PropertyValue> values) {
+        long byteCount = 0;
+        for (int index = 0; index < values.size(); index++) {
+            PropertyValue value = values.get(index);
+            byteCount += ENTRY_BYTES
+                    + estimateValueBytes(value.value())
+                    + (value.metaProperties().isEmpty() ? 0 : estimateValueBytes(value.metaProperties()));
         }
         return byteCount;
     }
@@ -67,6 +73,10 @@ public final class RecordSizes {
     }
 
     private static long sumValueBytes(Collection<?> values) {
-        return values.stream().mapToLong(RecordSizes::estimateValueBytes).sum();
+        long byteCount = 0;
+        for (Object value : values) {
+            byteCount += estimateValueBytes(value);
+        }
+        return byteCount;
     }
 }
