@@ -41,7 +41,9 @@ final class TimestampAnnouncer {
             previousTimestamp = lastTimestamp;
             lastTimestamp = timestamp;
         }
-        if (timestamp <= readTimestamp
+        // An announcement delays the replica's next pull, which pays only if the stable timestamp trails the announced
+        // one.
+        if (timestamp <= Math.max(readTimestamp, view.getStableTimestamp())
                 || timestamp - previousTimestamp > MAX_IDLE_INTERVALS * getInterval()
                 || timestamp - announcedTimestamps.get(shard.id()) < getInterval()
                 || !view.getMap().featureVersion().hasStableTimestamps()) {

@@ -2,8 +2,14 @@ package io.stratagraph.verification.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.model.query.Operator;
+import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.protocol.index.IndexMethods;
+import io.stratagraph.transaction.GraphTransaction;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Index replicas pull at the fresh timestamp, and so are fresh before searches take it as their stable one. */
@@ -31,6 +37,25 @@ class SearchAheadTest {
         searchRepeatedly(10, Duration.ofMillis(200));
 
         assertThat(announcements.messages()).isEmpty();
+    }
+
+    /** Each announcement would delay the pull that the next search at the latest snapshot waits for. */
+    @Test
+    void sequentialSearchesOfAnInteractiveTransactionAnnounceNothing() {
+        cluster.runForSeconds(2);
+        GraphTransaction transaction = front.beginTransaction();
+        VertexQuery query = Front.createQuery(PropertyFilter.of(Front.KEY, Operator.EQ, "value1"));
+        IndexCluster.HeldMessages announcements = cluster.hold(IndexMethods.ANNOUNCE_TIMESTAMP, _ -> true);
+
+        for (int index = 0; index < 100; index++) {
+            // A session checks its claim in a write transaction before each request.
+            front.write(_ -> {});
+            List<VertexRecord> hits =
+                    front.run(() -> Front.search(transaction, reader -> reader.planSearch(query), Integer.MAX_VALUE));
+            assertThat(Front.getIds(hits)).containsExactly(1L);
+        }
+
+        assertThat(announcements.messages().size()).isZero();
     }
 
     @Test
