@@ -55,7 +55,7 @@ These ran on 7 reserved cores of a busy host, where single figures vary by 30% o
 | Upsert by a unique value | 881; 819 | 254 |
 
 Two more alternating pairs with `7180c9e1` ran on overloaded shared cores. They confirm the transaction's reads (38,204 and 37,725 ms against 10,854 and 10,966), whose cost per read doubles from 1,000 to 10,000
-reads, and 1.2 to 2.4 times for list and meta-properties. The text searches' factors of 6 and 12 did not repeat: they were 0.7 to 1.3. No cause was found before the release.
+reads, and 1.2 to 2.4 times for list and meta-properties. The text searches' factors of 6 and 12 did not repeat: they were 0.7 to 1.3. The two rows of `g.tx()` are from before [their fixes](../bugs/transaction/slow-requests-in-interactive-transactions.md).
 
 In `bench shapes`, the best of two runs of `4ac528ef` against the best of three of 0.3.0, `subgraph` is 1.3 to 1.5 times slower on all four interfaces, and `triangles` 1.3 to 1.7 times on three. Ten other shapes
 are over 20% slower on one or two interfaces, which these runs cannot tell from noise. Breadth-first search, `union`, the vertex scan, `mergeE` and `mergeV` by id or unique value take 0.3 to 0.7 of their time.
