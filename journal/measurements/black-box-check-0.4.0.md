@@ -45,6 +45,8 @@ WebSocket as GraphSON and GraphBinary. Unless a run says otherwise, the nodes ha
 | d9520c17 | From 0.3.0, back, forward, finalized | 25% | 6 | 61,554 |
 | d9520c17 | Three automatic splits, one of them under the load; key filters; 10,638 feed lines | Off | 7 | 34,176 |
 | 192b14dc | After the two changes of `TimestampClient`; 33,223 feed lines | Off | 19 | 74,858 |
+| 192b14dc | Leader changes | 25% | 10 | 69,475 |
+| f3c8cc21 | After the changes of address hints and of pulls from a retired partition; 24,951 feed lines | Off | 9 | 62,134 |
 
 Two of these runs ended with `FAILED`, both by the checker's test of its own query plan: one query ran on the fallback, and one on 0.3.0. The edge counts of the run on 98f6b495 thus compared nothing.
 
