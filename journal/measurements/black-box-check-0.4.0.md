@@ -47,6 +47,7 @@ WebSocket as GraphSON and GraphBinary. Unless a run says otherwise, the nodes ha
 | 192b14dc | After the two changes of `TimestampClient`; 33,223 feed lines | Off | 19 | 74,858 |
 | 192b14dc | Leader changes | 25% | 10 | 69,475 |
 | f3c8cc21 | After the changes of address hints and of pulls from a retired partition; 24,951 feed lines | Off | 9 | 62,134 |
+| 2c677ab4 | After the change of announced timestamps | Off | 8 | 45,046 |
 
 Two of these runs ended with `FAILED`, both by the checker's test of its own query plan: one query ran on the fallback, and one on 0.3.0. The edge counts of the run on 98f6b495 thus compared nothing.
 
