@@ -5,6 +5,30 @@
 `bench capacity` on virtual machines with 32 cores and 128 GiB that ran nothing else: 4 front, 6 storage and 4 index nodes, default settings, and the generator of 0.4.0 for both releases.
 Each section ran on a fresh machine of the same type, and the machines differ by several percent. No answer was wrong. The reported trials had at most 0.2% of their time stolen, unless a section says otherwise.
 
+## The standard mix
+
+The manual's three alternating runs, and its p50 at 45,000/s, are those of `3a6c62e8` and `7e15d98b` in [capacity-with-threads-and-the-cache](capacity-with-threads-and-the-cache.md). The lanes are in [lane-profile](lane-profile.md).
+Their repetition with `7180c9e1`, which has all of the release's speed changes, met a disturbed machine. Each search discarded 7 to 15 measured trials for over 2% of stolen time, and the rest had up to 1.3% on average.
+
+| Version | Operations/s | Per core | Discarded trials |
+| --- | --- | --- | --- |
+| 0.3.0 | 26,071; 27,665; 27,411 | 3,193; 3,004; 3,035 | 8; 7; 9 |
+| `7180c9e1` | 33,860; 37,318; no result | 2,588; 2,720 | 11; 10; 15 |
+
+These are not capacities: the searches of `7180c9e1` spent their trials on repetitions and ended while still rising, and the last passed 60,000, 65,000 and 71,000/s once nothing was stolen.
+They do suggest that this version suffers more from a contended host: its runs waited 590 to 1,460 s for processors, and those of 0.3.0 260 to 530.
+
+Five minutes at 65,000/s on that machine lost 10.2% of the time. None of 19.5 million requests failed, 40,876 were retried, and an operation read 85 keys, at 3,808 operations/s per core. It was outside the limits:
+
+| Class | p50, ms | p99 | p99.9 |
+| --- | --- | --- | --- |
+| Writes | 27 | 64 | 88 |
+| Traversals | 28 | 106 | 158 |
+| Searches | 20 | 65 | 95 |
+
+On other machines, one search of `af0c920a`, with the last storage changes, found 89,190/s and 4,950 per core after discarding 3 trials. One pair with `--rates 1000` gave traversals a p50 and p99 of 1.42 and 5.9 ms
+on `2df10165`, against 1.35 and 5.7 on 0.3.0. A third of the data cached was not measured.
+
 ## String ids and time windows, and uniform keys
 
 `f2477a47` on 2 million edges with `--trials 10`, in alternating runs.
