@@ -186,6 +186,18 @@ bugs, it read only the headers. It also confirmed the rows above for `Concurrent
 | `RandomFaultsTest`, `WarmUpTest`, `SlowNetworkCounterTest`, `KeySplitterTest` | Stricter |
 | All others | As strict: signatures, the second timestamp method, added rows and extracted methods |
 
+## The last changes for 0.4.0
+
+Models that wrote none of these read their diffs.
+
+| Test | Verdict |
+| --- | --- |
+| `RecordedTransaction` | Stricter. It lost the looser checks for feature versions before 3, which are no longer served, so every search must be exact at its commit |
+| `ClusterUnderTest` | As strict. The upgrade became steps for single nodes, and the wait for a pause moved to `ProcessSignals` |
+| `WebSocketProbe` | As strict. It uses Netty, since the JDK's client [lost an end of stream](../bugs/verification/probe-missed-end-of-stream.md) |
+| `SplitPlannerTest`, `AutomaticSplitTest` | Follow the deliberate limit of one split per source node, with two to three times the rounds. **Weaker** in that no simulated cluster asserts that automatic splits run concurrently |
+| `recorded-costs.txt` | Recorded again. An index node allocates 800 more bytes per flagged card |
+
 ## Tests that had not been seen to fail
 
 An independent model undid each fix, or the line that carries it, and ran the tests. None needed a repair.
