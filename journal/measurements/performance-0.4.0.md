@@ -26,6 +26,9 @@ Five minutes at 65,000/s on that machine lost 10.2% of the time. None of 19.5 mi
 | Traversals | 28 | 106 | 158 |
 | Searches | 20 | 65 | 95 |
 
+One last pair on a fresh machine gave `37711775` 69,837/s and 4,172 per core, and 0.3.0 46,144 and 4,974. The first nine trials of the former were disturbed, which shortened its approach;
+it ended at 80,000 to 84,000/s. So a quiet series has not confirmed 86,220 for the final code.
+
 On other machines, one search of `af0c920a`, with the last storage changes, found 89,190/s and 4,950 per core after discarding 3 trials. One pair with `--rates 1000` gave traversals a p50 and p99 of 1.42 and 5.9 ms
 on `2df10165`, against 1.35 and 5.7 on 0.3.0. A third of the data cached was not measured.
 
