@@ -27,8 +27,13 @@ import org.jspecify.annotations.Nullable;
 public final class ReadBatcher implements ReadLoad {
     static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
-    /** Bounds the requests that an election can keep waiting. */
-    static final int MAX_WAITING_READ_COUNT = 4096;
+    /**
+     * An election can keep one read waiting per this much of the lane's memory pool. A lane's traffic grows with its heap, so no
+     * fixed count covers an election; see journal/bugs/transaction/reads-refused-during-an-election.md.
+     */
+    private static final int POOL_BYTES_PER_WAITING_READ = 8 << 10;
+
+    private static final int MIN_WAITING_READ_LIMIT = 4096;
 
     final KeySplitter keySplitter = new KeySplitter();
 
@@ -37,6 +42,7 @@ public final class ReadBatcher implements ReadLoad {
     private final ReadPolicy policy;
     private final Counter resendCounter;
     private final PacedReads pacedReads;
+    private final int waitingReadLimit;
     private final RecentTemplates templates = new RecentTemplates();
 
     /** The key is {@code 2 * p} for the short reads of partition {@code p}, and one more for its background reads. */
@@ -53,6 +59,10 @@ public final class ReadBatcher implements ReadLoad {
         this.view = view;
         this.policy = policy;
         this.pacedReads = new PacedReads(runtime.getLoop(), this::enqueuePart);
+        this.waitingReadLimit = Math.clamp(
+                runtime.getMemoryPool().getLimitBytes() / POOL_BYTES_PER_WAITING_READ,
+                MIN_WAITING_READ_LIMIT,
+                Integer.MAX_VALUE);
         this.resendCounter = Counter.builder("stratagraph.front.reads.resent")
                 .description("Reads sent again because their replica redirected them or became unreachable")
                 .register(runtime.getMeterRegistry());
@@ -83,11 +93,6 @@ public final class ReadBatcher implements ReadLoad {
     @Override
     public long getBusiestQueueDelayNanos() {
         return busiestQueueDelayNanos;
-    }
-
-    @Override
-    public int getWaitingReadCount() {
-        return waitingReadCount;
     }
 
     /** Sends {@code part} with the next frame for its replica, unless its request is paced. */
@@ -137,7 +142,7 @@ public final class ReadBatcher implements ReadLoad {
     }
 
     boolean tryAddWaitingRead() {
-        if (waitingReadCount >= MAX_WAITING_READ_COUNT) {
+        if (waitingReadCount >= waitingReadLimit) {
             return false;
         }
         waitingReadCount++;

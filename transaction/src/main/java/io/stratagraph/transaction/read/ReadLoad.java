@@ -7,7 +7,4 @@ public interface ReadLoad {
 
     /** Returns that delay at the busiest eighth of the partitions. Most requests of several hops read one of them. */
     long getBusiestQueueDelayNanos();
-
-    /** Returns how many reads wait for a partition that no replica serves. Their requests use no processor time. */
-    int getWaitingReadCount();
 }

@@ -35,7 +35,7 @@ final class ReadQueue {
     final ReadWindow window;
     final ReadOutage outage;
 
-    /** The sum of the open parts of all calls. */
+    /** The open parts of all calls, and the deferred parts. */
     int partCount;
 
     private final ReadBatcher batcher;
@@ -47,6 +47,12 @@ final class ReadQueue {
     private final Deque<ReadCall> unsentCalls = new ArrayDeque<>();
     private final Deque<ReadCall> sentCalls = new ArrayDeque<>();
     private final Runnable sendTask = this::sendCalls;
+
+    /**
+     * The resent parts beyond the budget, which wait for the next tick. During an election, each read at an old timestamp that a
+     * follower serves ends the outage, so the redirected parts would otherwise be sent once per round trip.
+     */
+    private final List<ReadPart> deferredParts = new ArrayList<>();
 
     /** The last of the unsent calls, while {@code encoder} holds its parts. */
     private @Nullable ReadCall unsealedCall;
@@ -89,11 +95,17 @@ final class ReadQueue {
     /** Queues a part that the attempt with {@code attemptNumber} did not serve, or fails it. */
     void resend(ReadPart part, int attemptNumber, long nowNanos) {
         outage.recordFailure(attemptNumber, nowNanos);
-        if (route.exceedsElectionTime(part.measureWaitNanos(nowNanos)) || !resendBudget.tryResend(nowNanos)) {
+        if (route.exceedsElectionTime(part.measureWaitNanos(nowNanos))) {
             part.fail(outage.refuseRead());
-        } else {
-            batcher.countResend();
+            return;
+        }
+        batcher.countResend();
+        if (resendBudget.tryResend(nowNanos)) {
             enqueue(part);
+        } else {
+            deferredParts.add(part);
+            partCount++;
+            batcher.scheduleTick();
         }
     }
 
@@ -123,6 +135,9 @@ final class ReadQueue {
 
     /** Ends the parts and calls that must not wait any longer, and returns whether the queue needs another tick. */
     boolean tick(long nowNanos) {
+        partCount -= deferredParts.size();
+        deferredParts.forEach(this::enqueue);
+        deferredParts.clear();
         if (unsentCalls.isEmpty() && sentCalls.isEmpty()) {
             return window.getStandingDelayNanos(nowNanos) > 0;
         }

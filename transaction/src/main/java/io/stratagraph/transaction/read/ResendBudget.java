@@ -2,7 +2,7 @@ package io.stratagraph.transaction.read;
 
 import java.util.concurrent.TimeUnit;
 
-/** A token bucket that limits resent reads to a tenth of the new ones, beyond a burst and a small rate. Performs no I/O. */
+/** A token bucket that limits immediate resends to a tenth of the new ones, beyond a burst and a small rate. Performs no I/O. */
 final class ResendBudget {
     /** Covers everything that a full window has in transit when its replica fails. */
     static final int BURST_COUNT = ReadWindow.MAX_LIMIT;

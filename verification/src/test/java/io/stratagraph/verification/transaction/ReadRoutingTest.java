@@ -165,6 +165,30 @@ class ReadRoutingTest {
     }
 
     @Test
+    void keepsTheReadsOfABusyLaneWaitingDuringAnElection() {
+        List<CompletableFuture<?>> reads = readWhileLeaderIsPaused(20, 800);
+
+        assertThat(reads).allMatch(CompletableFuture::isDone);
+        assertThat(reads.stream()
+                        .filter(CompletableFuture::isCompletedExceptionally)
+                        .map(read -> read.exceptionNow().getMessage())
+                        .distinct())
+                .isEmpty();
+    }
+
+    @Test
+    void refusesReadsDuringAnElectionBeyondTheLimitOfTheMemoryPool() {
+        long waitingReadLimit = front.runtime().getMemoryPool().getLimitBytes() / (8 << 10);
+
+        List<CompletableFuture<?>> reads = readWhileLeaderIsPaused((int) (waitingReadLimit / 200), 400);
+
+        assertThat(reads)
+                .filteredOn(CompletableFuture::isCompletedExceptionally)
+                .isNotEmpty()
+                .allSatisfy(read -> assertThat(read.exceptionNow()).hasMessageContaining("Partition=1 is unavailable"));
+    }
+
+    @Test
     void endsAnOutageAlthoughItsOnlyCallIsLost() {
         Cancellable outage = simulation
                 .getNetwork()
@@ -487,6 +511,20 @@ class ReadRoutingTest {
                 .filter(id -> front.view().getMap().getPartitionOfSlot(id.getSlot()) == partition)
                 .limit(count)
                 .toList();
+    }
+
+    /** Returns the reads of partition 1 that began in the {@code durationMillis} after the pause, once they have ended. */
+    private List<CompletableFuture<?>> readWhileLeaderIsPaused(int readsPerMillisecond, int durationMillis) {
+        cluster.getNode(front.view().getRouter().getLeader(1)).getMachine().pause();
+        List<CompletableFuture<?>> reads = new ArrayList<>();
+        for (int millis = 0; millis < durationMillis; millis++) {
+            for (int count = 0; count < readsPerMillisecond; count++) {
+                reads.add(startRead(createContext(TIMEOUT), ids.subList(1, 2)));
+            }
+            simulation.runFor(Duration.ofMillis(1));
+        }
+        simulation.runFor(Duration.ofSeconds(3));
+        return reads;
     }
 
     private RequestContext createContext(Duration timeout) {
