@@ -23,3 +23,5 @@ addresses could be checked, so this cause is inferred from the code: a late resp
 
 The map's address now stays an alternative, and every map that leaves a node's entry unchanged keeps the address that has responded.
 `TimestampClientTest.returnsToTheAddressesOfTheMapAfterOutdatedHints` failed before, with the error of that front server.
+
+The first fix was incomplete: each new map cleared the alternatives, so a voter that had not responded in that round kept the hinted address. The address of the map now stays an alternative (`TimestampClientTest.returnsToTheAddressOfTheMapAfterAnOutdatedHintAndAnotherMap`).

@@ -73,6 +73,9 @@ final class NodeAddresses {
                 addresses.put(node.name(), reachedAddress);
             } else if (previous == null || hasMoved) {
                 setAddress(node);
+            } else {
+                // The current address may be that of an outdated hint.
+                addAlternative(node);
             }
         }
     }

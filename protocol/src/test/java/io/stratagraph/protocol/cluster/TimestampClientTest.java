@@ -12,6 +12,7 @@ import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeAddress;
 import io.stratagraph.simulation.NetworkConditions;
 import io.stratagraph.simulation.SimulatedMessage;
+import io.stratagraph.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -183,6 +184,33 @@ class TimestampClientTest {
         replicas.view.addReplicaHints(outdatedHints);
 
         assertThat(replicas.callAndWait(() -> client.getTimestampAbove(0))).isGreaterThan(firstTimestamp);
+    }
+
+    /** The next map is confirmed without node c, and leaves its entry unchanged. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void returnsToTheAddressOfTheMapAfterAnOutdatedHintAndAnotherMap(boolean changesMap) {
+        ClusterMap currentMap = ClusterMap.EMPTY;
+        for (String name : ScriptedReplicas.NAMES) {
+            NodeAddress address = replicas.getNode(name).getAddress();
+            currentMap = currentMap.withNode(new NodeInfo(name, NodeRole.STORAGE, address, address, ""));
+        }
+        grantedMap = currentMap.withVersion(1);
+        replicas.callAndWait(() -> client.getTimestampAbove(0));
+        SimulatedNode former = replicas.simulation.addNode("former-c");
+        former.start();
+        former.pause();
+
+        replicas.view.addReplicaHints(
+                List.of(new NodeInfo("c", NodeRole.STORAGE, former.getAddress(), former.getAddress(), "")));
+        grantedMap = currentMap.withVersion(changesMap ? 2 : 1);
+        for (int count = 0; count < 10; count++) {
+            replicas.callAndWait(() -> client.getTimestampAbove(0));
+            replicas.simulation.runFor(Duration.ofSeconds(1));
+        }
+
+        assertThat(replicas.view.findAddress("c"))
+                .isEqualTo(replicas.getNode("c").getAddress());
     }
 
     @Test
