@@ -89,14 +89,26 @@ has the overlay that turns the state store into its snapshot. One point read per
 
 ## The type of an extremum
 
-`max()` promotes its result to the widest type among all its inputs, so an index that reads one value returns `5` where a scan that also met `2.5` returns `5.0`.
+TinkerPop's `max()` promotes its result to the widest type among all its inputs. An index that read one value returned `5` where a scan that also met `2.5` returned `5.0`, so the answer depended on the plan.
+Neither a posting nor the key of an ordered edge records the type of its number, so no read of a few values can give TinkerPop's type.
 
 | Option | Verdict |
 | --- | --- |
-| Use no index for numbers | Exact, but the latest timestamp of a label or a hub would take a scan again |
-| Let scans return the stored number too | Differs from TinkerGraph and from release 0.3.0 without any index, and a tie of `5` and `5.0` would still depend on the order of reading |
-| A further posting for the type of each number | Exact, but up to twice the postings, a rebuild of every numeric index, and no help for edge orders |
-| Keep the index, and state the difference | Chosen. The value is the same, and only keys with several number types differ. It is in the limits, with a test that is expected to fail |
+| Use no index for numbers | Exact, but the latest timestamp of a label or a hub would take a scan again: 93,022 keys for 1 at 2 million edges |
+| A further posting for the type of each number | Exact, but a new stored format, up to twice the postings, a rebuild of every numeric index, and no help for edge orders |
+| Promote to the type of the index | The answer would depend on the schema |
+| Keep the index, and state the difference | The first choice, and withdrawn: a documented wrong answer is still one |
+| Return an input, and of ties the first that is read | `5` beside `5.0` would still depend on the order of reading |
+| Return an input, and of ties that of the first element | An index would always read one key. But a reduction sees only values, so both query paths would have to carry the element of each |
+| Return an input, and of ties the widest | Closest to TinkerPop, but any value could have a `BigDecimal` tie, so every read would take all ties |
+| Return an input, and of ties the first of `Integer`, `Long`, `Double` and the rarer types | Chosen (`Extremum`). The operation is commutative and associative, and the usual representation of a value ends the read at once |
+
+It has two costs. Inputs of several types give a numerically equal result of another type than on TinkerGraph and release 0.3.0, also without an index. And a result that an earlier type can represent, such as `7L` or `0.0`, reads its ties:
+3 keys instead of 1 if it has none, and all 2,400 accounts with the risk `0.0` among the 12,000 of `AccessPathCostTest`. Two rows of the cost tests were changed for that. Zeros, scales and the offsets of dates got a precedence too, since they also depended on the order of reading.
+
+The first version changed `max(local)` too, and failed a Gherkin scenario that expects `29.0` from `[29, 0.4, 0.5, 1.0]`. The local steps therefore promote as before, and no longer use an edge order; storage summarizes the list for them.
+
+`ExtremumDifferentialTest` compares the objects from a cluster with indexes and from one without, and their numeric values with TinkerGraph's.
 
 ## Batch upserts
 

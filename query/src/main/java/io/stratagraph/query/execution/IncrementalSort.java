@@ -4,6 +4,7 @@ import io.stratagraph.model.value.GremlinValues;
 import io.stratagraph.query.execution.batch.Row;
 import io.stratagraph.query.execution.batch.TraverserBatch;
 import io.stratagraph.query.plan.PlanNode.OrderedRead;
+import io.stratagraph.query.plan.value.Extremum;
 import io.stratagraph.query.plan.value.Values;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -42,6 +43,9 @@ final class IncrementalSort implements Operator {
 
     /** The value whose ties the current segment has begun to take; absent without one. */
     private Object tiedValue = Values.ABSENT;
+
+    /** Before {@code min()} or {@code max()}, the first result other than NaN; absent without one. */
+    private @Nullable Object extremum = Values.ABSENT;
 
     private boolean isLastSegment;
     private boolean hasSourceEnded;
@@ -90,14 +94,20 @@ final class IncrementalSort implements Operator {
         TraverserBatch results = new TraverserBatch(rows.size());
         for (int index = 0; index < rows.size(); index++) {
             results.addCopy(rows, index, invocation, rows.getBulk(index));
-            // min() and max() ignore NaN unless there is no other value.
-            resultCount += rows.getValue(index) instanceof Number number
-                            && Double.isNaN(number.doubleValue())
-                            && node.sort().limit() > node.limit()
-                    ? 0
-                    : 1;
+            resultCount += !node.precedesExtremum() || completesExtremum(rows.getValue(index)) ? 1 : 0;
         }
         return results;
+    }
+
+    /** Takes the next result, and returns whether no later one can change the {@link Extremum}. */
+    private boolean completesExtremum(@Nullable Object value) {
+        if (Extremum.isNaN(value)) {
+            return false;
+        }
+        if (Values.isAbsent(extremum)) {
+            extremum = value;
+        }
+        return Extremum.hasHighestPrecedence(value) || compareKeys(value, extremum) != 0;
     }
 
     private @Nullable TraverserBatch pollSegmentInput() {

@@ -118,6 +118,11 @@ public sealed interface PlanNode {
             return List.of(listNodes());
         }
 
+        /** Returns whether the later step is {@code min()} or {@code max()}, for which {@code sort} stands. */
+        public boolean precedesExtremum() {
+            return sort.limit() > limit;
+        }
+
         /** Returns the plan with the same results that reads all of {@code source}. */
         public List<PlanNode> listNodes() {
             List<PlanNode> nodes = new ArrayList<>(steps);

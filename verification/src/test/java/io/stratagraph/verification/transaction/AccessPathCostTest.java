@@ -126,7 +126,8 @@ class AccessPathCostTest {
             A.order().by('time', desc).by(id).limit(10).valueMap().with(WithOptions.tokens).by(unfold()) | 10
             V().hasLabel('account', 'device').order().by('risk', desc).by(id).limit(10) | 10
             V(500).as('last').A.where(gt('last')).by('time').order().by('time').limit(10) | 10
-            A.values('risk').min()                                                                 | 1
+            A.values('risk').is(gt(0)).min()                                                     | 1
+            A.order().by('risk').limit(1).values('risk')                                         | 1
             A.has('time', lt(5000000)).values('time').max()                                      | 1
             A.values('time').is(lt(5000000)).max()                                               | 1
             V(1, 2, 3).project('latest').by(A.values('time').max())                              | 3
@@ -323,6 +324,12 @@ class AccessPathCostTest {
                 "V(0).inE('paid').where(outV().has('account', 'email', 'e888'))",
                 4,
                 "V(0).inE('paid').where(outV().hasId(888))");
+    }
+
+    /** A vertex with the integer 0 would have precedence over those with 0.0, and an index does not tell them apart. */
+    @Test
+    void readsTheTiesOfAnExtremumThatAnotherTypeCanRepresent() {
+        assertCost("A.values('risk').min()", 1, "A.has('risk', 0)");
     }
 
     @Test

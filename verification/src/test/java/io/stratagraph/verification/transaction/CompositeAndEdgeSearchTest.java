@@ -19,7 +19,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Checks which index a search uses and how many keys it reads, in a simulated cluster.
@@ -72,7 +71,7 @@ class CompositeAndEdgeSearchTest {
             A.has('country', 'c1').has('plan', 0).order().by('time', desc).limit(5)   | index account.(country, plan, time) | 5   | 5
             A.has('country', 'c1').has('plan', 0).order().by('time').by(id).limit(5)  | index account.(country, plan, time) | 5   | 5
             A.has('country', 'c1').order().by('plan', desc).limit(5)                  | index account.(country, plan, time) | 5   | 300
-            A.has('country', 'c1').has('plan', 0).values('time').max()                | index account.(country, plan, time) | 1   | 1
+            A.has('country', 'c1').has('plan', 0).values('time').max()                | index account.(country, plan, time) | 1   | 3
             A.has('country', 'c1').order().by('time').limit(5)                        | unordered                           | 5   | 400
             A.has('country', within('c0', 'c1')).has('plan', 0).order().by('time').limit(5) | unordered                     | 5   | 400
             A.has('plan', 0).has('time', 4)                                           | scan                                | 1   | 1200
@@ -118,10 +117,8 @@ class CompositeAndEdgeSearchTest {
         assertThat(measureUpsertNanos(row, upsert, 100)).isLessThan(5 * measureUpsertNanos(row, upsert, 1));
     }
 
-    /** See docs/limits.md: no posting records the type of its number. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void promotesAnExtremumFromAnIndexAsAScanDoes() {
+    void returnsTheSameExtremumFromAnIndexAsFromAScan() {
         ScriptRunner mixed = new ScriptRunner(0, 2);
         mixed.runScript("g.addV('account').property('bank', 5).addV('account').property('bank', 2.0d).id()");
         String script = "g.V().hasLabel('account').values('bank').max()";

@@ -2,6 +2,7 @@ package io.stratagraph.query.fallback.semantics;
 
 import io.stratagraph.model.value.NumberSum;
 import io.stratagraph.query.language.Reducer;
+import io.stratagraph.query.plan.value.Extremum;
 import io.stratagraph.query.plan.value.Reduction;
 import io.stratagraph.query.plan.value.Values;
 import java.util.Collections;
@@ -25,7 +26,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.GroupSideE
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.ReducingBarrierStep;
 import org.jspecify.annotations.Nullable;
 
-/** Makes sums and means use {@link NumberSum}, and minima and maxima use {@link Reducer}. */
+/** Makes sums and means use {@link NumberSum}, and minima and maxima use {@link Extremum} or, with {@code local}, {@link Reduction}. */
 final class ReductionRewriter {
     private ReductionRewriter() {}
 
@@ -36,8 +37,8 @@ final class ReductionRewriter {
             case MeanGlobalStep<?, ?> _ -> Steps.replaceStep(step, new SumStep(step, NumberSum::getMean));
             case SumLocalStep<?, ?> _ -> replaceLocalReduction(step, Reduction.SUM);
             case MeanLocalStep<?, ?> _ -> replaceLocalReduction(step, Reduction.MEAN);
-            case MinGlobalStep<?> _ -> setReducer(step, Reducer.MIN);
-            case MaxGlobalStep<?> _ -> setReducer(step, Reducer.MAX);
+            case MinGlobalStep<?> _ -> setReducer(step, Extremum.MIN);
+            case MaxGlobalStep<?> _ -> setReducer(step, Extremum.MAX);
             case MinLocalStep<?, ?> _ -> replaceLocalReduction(step, Reduction.MIN);
             case MaxLocalStep<?, ?> _ -> replaceLocalReduction(step, Reduction.MAX);
             case CountLocalStep<?> _ -> replaceLocalReduction(step, Reduction.COUNT);
@@ -70,7 +71,7 @@ final class ReductionRewriter {
     }
 
     @SuppressWarnings("unchecked")
-    private static void setReducer(Step<?, ?> step, Reducer reducer) {
+    private static void setReducer(Step<?, ?> step, Extremum reducer) {
         ((ReducingBarrierStep<?, @Nullable Object>) step).setReducingBiOperator(reducer);
     }
 

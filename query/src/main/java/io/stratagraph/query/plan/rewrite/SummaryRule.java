@@ -13,16 +13,16 @@ import io.stratagraph.query.plan.PlanNode.ReadProperties;
 import io.stratagraph.query.plan.PlanNode.Reduce;
 import io.stratagraph.query.plan.PlanNode.Selector;
 import io.stratagraph.query.plan.PlanNode.Unfold;
+import io.stratagraph.query.plan.value.Extremum;
 import io.stratagraph.query.plan.value.PropertyView;
 import io.stratagraph.query.plan.value.Reduction;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 
 /** Lets storage reduce {@code outE().values(key)} where only the sum, mean, minimum or maximum of the values is used. If
- * the edges are sorted by that key, a minimum or a maximum takes only the edge at that end of the list.
+ * the edges are sorted by that key, a minimum or a maximum takes only the edge at that end of the list, and its ties if one of them may have precedence.
  */
 final class SummaryRule {
     private static final Set<String> NUMERIC_REDUCTIONS = Set.of("sum", "mean", "min", "max");
@@ -58,24 +58,16 @@ final class SummaryRule {
         for (AdjacencyQuery list : summary.queries()) {
             for (Reduction reduction : reductions) {
                 PropertyOrder order = new PropertyOrder(read.keys().getFirst(), reduction == Reduction.MAX);
-                AdjacencyQuery firstEdge = new AdjacencyQuery(
-                        list.direction(),
-                        list.labels(),
-                        null,
-                        list.filters(),
-                        order,
-                        1,
-                        AdjacencyQuery.Output.EDGES,
-                        read.keys());
+                Endpoint vertex = new Endpoint(list.direction());
+                List<PlanNode> ties = List.of(vertex, createEndRead(list, order, true), read);
+                List<PlanNode> wholeList = List.of(vertex, new Expand(List.of(list), false, null));
                 // NaN sorts after every number, and is the maximum only without one.
-                Selector isNaN = new Selector(
+                Selector selector = new Selector(
                         List.of(read),
-                        value -> value instanceof Number number && Double.isNaN(number.doubleValue()) ? 1 : 0);
-                List<PlanNode> wholeList =
-                        List.of(new Endpoint(list.direction()), new Expand(List.of(list), false, null));
+                        value -> Extremum.isNaN(value) ? 2 : Extremum.hasHighestPrecedence(value) ? 0 : 1);
                 ends.add(List.of(
-                        new Expand(List.of(firstEdge), false, null),
-                        new Branch(isNaN, List.of(List.of(read), wholeList), false)));
+                        createEndRead(list, order, false),
+                        new Branch(selector, List.of(List.of(read), ties, wholeList), false)));
             }
         }
         return new ChooseByEdgeOrder(
@@ -83,6 +75,20 @@ final class SummaryRule {
                 read.keys().getFirst(),
                 ends.size() == 1 ? ends.getFirst() : List.of(new Branch(null, ends, false)),
                 List.of(summary));
+    }
+
+    /** Returns the read of the first edge of {@code list} in {@code order}. */
+    private static Expand createEndRead(AdjacencyQuery list, PropertyOrder order, boolean includesTies) {
+        AdjacencyQuery query = new AdjacencyQuery(
+                list.direction(),
+                list.labels(),
+                null,
+                list.filters(),
+                order,
+                includesTies ? 2 : 1,
+                AdjacencyQuery.Output.EDGES,
+                List.of(order.key()));
+        return new Expand(List.of(query), includesTies, null);
     }
 
     /** Returns whether the inputs of the non-empty {@code plan} reach nothing but numeric reductions, and adds those to {@code reductions}. */
@@ -102,11 +108,11 @@ final class SummaryRule {
         return !plan.isEmpty()
                 && switch (plan.getFirst()) {
                     case Compute compute
-                    when NUMERIC_REDUCTIONS.contains(compute.name()) ->
-                        reducesNumbers(
-                                List.of(new Reduce(
-                                        Reduction.valueOf(compute.name().toUpperCase(Locale.ROOT)))),
-                                reductions);
+                    when NUMERIC_REDUCTIONS.contains(compute.name()) -> {
+                        // The type of its result depends on all items, also for a minimum or a maximum.
+                        reductions.add(Reduction.FOLD);
+                        yield true;
+                    }
                     case Compute compute -> compute.name().equals("constant");
                     case Unfold _ -> plan.size() > 1 && reducesNumbers(plan.subList(1, plan.size()), reductions);
                     case Apply apply -> apply.children().stream().allMatch(child -> reducesList(child, reductions));

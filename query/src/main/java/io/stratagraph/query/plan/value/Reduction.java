@@ -6,6 +6,7 @@ import io.stratagraph.query.language.Reducer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.BinaryOperator;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
 import org.jspecify.annotations.Nullable;
 
@@ -36,19 +37,21 @@ public enum Reduction {
         return switch (this) {
             case COUNT -> new CountAccumulator();
             case SUM, MEAN -> new SumAccumulator(this == MEAN);
-            case MIN -> new ExtremumAccumulator(Reducer.MIN);
-            case MAX -> new ExtremumAccumulator(Reducer.MAX);
+            case MIN -> new ExtremumAccumulator(Extremum.MIN);
+            case MAX -> new ExtremumAccumulator(Extremum.MAX);
             case FOLD -> new ListAccumulator();
         };
     }
 
-    /** Evaluates the step with {@code Scope.local}. */
+    /** Evaluates the step with {@code Scope.local}. Unlike an {@link Extremum}, a minimum or maximum then has the widest type of the items. */
     public @Nullable Object reduceItems(@Nullable Object value) {
         if (this == COUNT && value instanceof ArrayList<?> list) {
             return (long) list.size();
         }
         Collection<?> items = Values.getItems(value);
-        Accumulator accumulator = createAccumulator();
+        Accumulator accumulator = this == MIN || this == MAX
+                ? new ExtremumAccumulator(this == MIN ? Reducer.MIN : Reducer.MAX)
+                : createAccumulator();
         if (items instanceof BulkSet<?> bulkSet) {
             bulkSet.forEach(accumulator::addValue);
         } else if (this == COUNT) {
@@ -106,10 +109,10 @@ public enum Reduction {
     }
 
     private static final class ExtremumAccumulator implements Accumulator {
-        private final Reducer reducer;
+        private final BinaryOperator<@Nullable Object> reducer;
         private @Nullable Object extremum;
 
-        ExtremumAccumulator(Reducer reducer) {
+        ExtremumAccumulator(BinaryOperator<@Nullable Object> reducer) {
             this.reducer = reducer;
         }
 
