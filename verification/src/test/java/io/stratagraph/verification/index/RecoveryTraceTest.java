@@ -279,13 +279,15 @@ class RecoveryTraceTest {
         ElementId vertex = addVertex(1, KEY, "old");
         Front cutOffFront = cluster.addFront(false);
         CompletableFuture<Void> recovered = new CompletableFuture<>();
+        CompletableFuture<Throwable> readError = new CompletableFuture<>();
         loseWrites(storage1, () -> {
             List<SimulatedNode> others = Stream.concat(Stream.of(storage2, front.node), cluster.indexNodes.stream())
                     .toList();
             simulation.getNetwork().partition(List.of(storage1), others);
             storage1.adjustClock(Duration.ofHours(1), 1);
-            cutOffFront.startTransaction(transaction -> recovered.thenCompose(
-                    _ -> transaction.getReader().readVertices(List.of(vertex), VertexQuery.WHOLE)));
+            cutOffFront.startTransaction(transaction -> recovered
+                    .thenCompose(_ -> transaction.getReader().readVertices(List.of(vertex), VertexQuery.WHOLE))
+                    .whenComplete((_, error) -> readError.complete(error)));
             simulation.runUntil(() -> cutOffFront.view.getLatestTimestamp() > Timestamps.fromMillis(3_600_000));
             storage1.pause();
             simulation.getNetwork().heal();
@@ -296,6 +298,7 @@ class RecoveryTraceTest {
         simulation.runFor(Duration.ofMillis(100));
         front.set(vertex.getLong(), "new");
 
+        assertThat(simulation.await(readError)).hasMessageContaining("serves no snapshot from before");
         assertThat(readVertex(front, vertex).getValues(KEY)).isEqualTo(Front.toProperties("new"));
     }
 
