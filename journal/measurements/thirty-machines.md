@@ -93,3 +93,8 @@ So the large run starts with ten spare machines, and leaves out those that lose 
 ## Third question
 
 [120 machines](target-on-120-machines.md) collapsed in the index tier. Two index machines for the whole load get about the searches of one at full size. Does the collapse repeat there when a storage node pauses, and does [the fix](../bugs/index/search-overload.md) end it?
+
+## Fourth question
+
+On 120 machines, the last hop of a two-hop count asks most of the storage nodes, and the slowest of them sets its latency. [Replicated filters](../decisions/replicated-filter.md) without the rest of the cache would remove that hop's reads.
+On loopback they save CPU time, but no machine there is slow. Do they lower the p99 between machines, what does their loading cost at the full rate, and are the scripts of the next large run right?

@@ -43,7 +43,7 @@ class StalledLaneDrainTest {
                         new RuntimeOptions("s".repeat(32).getBytes(US_ASCII), null, 64L << 20, Duration.ofMillis(1)));
                 ServerSocket silentStorage = new ServerSocket(0, 50, LOOPBACK)) {
             List<NettyRuntime> lanes =
-                    process.createStatelessRuntime("lane", null, 2).getLoopRuntimes();
+                    process.createStatelessRuntime("lane", null, 2, 0).getLoopRuntimes();
             FrontServer server = startServer(lanes, silentStorage.getLocalPort());
             for (int count = 0; count < lanes.size(); count++) {
                 try (Socket warmUp = sendRequest(server)) {

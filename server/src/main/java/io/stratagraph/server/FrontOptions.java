@@ -13,6 +13,9 @@ final class FrontOptions {
     /** The memory pools take 40% of the heap, and the collector needs the rest. */
     private static final int MAX_CACHE_PERCENT = 35;
 
+    /** The share of the heap that replicated filters and their rows may take without a front cache. */
+    private static final int FILTER_PERCENT = 10;
+
     @Option(
             names = "--query-timeout-ms",
             paramLabel = "MILLIS",
@@ -62,14 +65,27 @@ final class FrontOptions {
                     + " (default: 0, no cache).")
     private int cachePercent;
 
-    /** Returns null if the cache is off. */
+    @Option(
+            names = "--replicated-filters",
+            arity = "1",
+            paramLabel = "BOOLEAN",
+            description =
+                    "Without a front cache, still keep filters for frequent tests that few vertices pass (default: ${DEFAULT-VALUE}).")
+    private boolean hasReplicatedFilters = true;
+
+    /** Returns null if the cache and the filters are off. */
     @Nullable
     CacheOptions toCacheOptions(long heapBytes) {
         if (cachePercent < 0 || cachePercent > MAX_CACHE_PERCENT) {
             throw new IllegalArgumentException(
                     "--front-cache-percent=%d must be from 0 to %d".formatted(cachePercent, MAX_CACHE_PERCENT));
         }
-        return cachePercent == 0 ? null : CacheOptions.ofCapacity(heapBytes / 100 * cachePercent);
+        if (cachePercent > 0) {
+            return CacheOptions.ofCapacity(heapBytes / 100 * cachePercent);
+        }
+        return hasReplicatedFilters
+                ? CacheOptions.ofCapacity(heapBytes / 100 * FILTER_PERCENT).withScope(CacheOptions.Scope.FILTERS)
+                : null;
     }
 
     ServerOptions toServerOptions(String host, int port, AccessOptions access) {

@@ -69,7 +69,7 @@ final class NodeProcess {
             @Nullable Path dataDirectory, int laneCount, ServerOptions options, @Nullable CacheOptions cacheOptions)
             throws IOException {
         List<NettyRuntime> loops = process.createStatelessRuntime(
-                        "lane", dataDirectory, laneCount + (cacheOptions == null ? 0 : 1))
+                        "lane", dataDirectory, laneCount, cacheOptions == null ? 0 : 1)
                 .getLoopRuntimes();
         List<NettyRuntime> lanes = List.copyOf(loops.subList(0, laneCount));
         lanes.getFirst().startSharingThreads(laneCount);

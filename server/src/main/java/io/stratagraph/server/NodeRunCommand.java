@@ -216,7 +216,8 @@ public final class NodeRunCommand implements Callable<Integer> {
                 listenHost,
                 ioThreadCount,
                 security.createCertificateMonitor(),
-                new WarmUp(role, Duration.ofSeconds(warmUpSeconds), cacheOptions != null));
+                new WarmUp(
+                        role, Duration.ofSeconds(warmUpSeconds), cacheOptions == null ? null : cacheOptions.scope()));
         try {
             switch (role) {
                 case FRONT ->

@@ -20,6 +20,7 @@ import io.stratagraph.runtime.work.MemoryPool;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -57,6 +58,8 @@ public final class ProcessRuntime implements AutoCloseable {
 
     /** The shares of the heap for requests in progress. A stateful node needs most of its heap for caches. */
     private static final double STATELESS_REQUEST_SHARE = 0.4;
+
+    private static final double AUXILIARY_REQUEST_SHARE = 0.03;
 
     public static final double STATEFUL_REQUEST_SHARE = 0.15;
 
@@ -108,14 +111,16 @@ public final class ProcessRuntime implements AutoCloseable {
     /** Starts the loops of a node, and returns the runtime of the first. It is stateful if it has a {@code dataDirectory}. */
     public NettyRuntime createRuntime(String name, @Nullable Path dataDirectory, int loopCount) {
         DataDirectory directory = dataDirectory == null ? null : new DataDirectory(dataDirectory, registry);
-        return createRuntime(name, directory, directory != null, loopCount);
+        return createRuntime(name, directory, directory != null, loopCount, 0);
     }
 
     /**
      * Starts the loops of a front server, which runs without {@code dataDirectory} if that is unusable. It locks only a
-     * subdirectory, so it never keeps a stateful node out.
+     * subdirectory, so it never keeps a stateful node out. The last {@code auxiliaryLoopCount} loops serve no clients, and take none of
+     * the lanes' request memory.
      */
-    public NettyRuntime createStatelessRuntime(String name, @Nullable Path dataDirectory, int loopCount) {
+    public NettyRuntime createStatelessRuntime(
+            String name, @Nullable Path dataDirectory, int laneCount, int auxiliaryLoopCount) {
         DataDirectory directory = null;
         try {
             directory = dataDirectory == null ? null : new DataDirectory(dataDirectory.resolve("front"), registry);
@@ -124,11 +129,11 @@ public final class ProcessRuntime implements AutoCloseable {
                     "{}. The front server runs without it, and forgets decommissioned nodes at a restart",
                     e.getMessage());
         }
-        return createRuntime(name, directory, false, loopCount);
+        return createRuntime(name, directory, false, laneCount, auxiliaryLoopCount);
     }
 
     private NettyRuntime createRuntime(
-            String name, @Nullable DataDirectory directory, boolean isStateful, int loopCount) {
+            String name, @Nullable DataDirectory directory, boolean isStateful, int loopCount, int auxiliaryLoopCount) {
         LoopGroup loops = new LoopGroup(backgroundExecutor, isStateful);
         NodeResources node = new NodeResources(
                 loops,
@@ -149,7 +154,11 @@ public final class ProcessRuntime implements AutoCloseable {
                 .register(registry);
         double heapShare = isStateful ? STATEFUL_REQUEST_SHARE : STATELESS_REQUEST_SHARE;
         long requestMemoryBytes = (long) (Runtime.getRuntime().maxMemory() * heapShare / loopCount);
-        for (MemoryPool pool : MemoryPool.createPools(loopCount, requestMemoryBytes)) {
+        List<MemoryPool> pools = new ArrayList<>(MemoryPool.createPools(loopCount, requestMemoryBytes));
+        for (int count = 0; count < auxiliaryLoopCount; count++) {
+            pools.add(new MemoryPool((long) (Runtime.getRuntime().maxMemory() * AUXILIARY_REQUEST_SHARE)));
+        }
+        for (MemoryPool pool : pools) {
             node.runtimes()
                     .add(new NettyRuntime(this, name + "-" + node.runtimes().size(), node, pool));
         }

@@ -128,9 +128,9 @@ class ProcessRuntimeTest {
     @Test
     void frontServersShareADataDirectoryWithAStatefulNode() {
         try (ProcessRuntime process = new ProcessRuntime(OPTIONS)) {
-            assertThat(process.createStatelessRuntime("first", directory, 1).hasDataDirectory())
+            assertThat(process.createStatelessRuntime("first", directory, 1, 0).hasDataDirectory())
                     .isTrue();
-            assertThat(process.createStatelessRuntime("second", directory, 1).hasDataDirectory())
+            assertThat(process.createStatelessRuntime("second", directory, 1, 0).hasDataDirectory())
                     .isFalse();
             assertThat(process.createRuntime("storage", directory).hasDataDirectory())
                     .isTrue();
@@ -143,7 +143,7 @@ class ProcessRuntimeTest {
         try (ProcessRuntime process = new ProcessRuntime(OPTIONS)) {
             NettyRuntime runtime = isStateful
                     ? process.createRuntime("node", directory)
-                    : process.createStatelessRuntime("node", directory, 1);
+                    : process.createStatelessRuntime("node", directory, 1, 0);
             Files.createDirectory(directory.resolve(isStateful ? "files/record" : "front/files/record"));
 
             assertThatThrownBy(() -> runtime.getDisk().open("record")).isInstanceOf(UncheckedIOException.class);

@@ -70,12 +70,12 @@ final class PrivateCluster implements AutoCloseable {
             new RuntimeOptions(secret.getBytes(StandardCharsets.UTF_8), null, STORE_MEMORY_BYTES, MAX_SEND_INTERVAL));
     private final Map<String, NodeAddress> storageAddresses = new LinkedHashMap<>();
     private final Path directory;
-    private final boolean hasFrontCache;
+    private final CacheOptions.@Nullable Scope cacheScope;
     private final BooleanSupplier isNeeded;
     private @Nullable FrontServer front;
 
-    PrivateCluster(Path directory, boolean hasFrontCache, BooleanSupplier isNeeded) {
-        this.hasFrontCache = hasFrontCache;
+    PrivateCluster(Path directory, CacheOptions.@Nullable Scope cacheScope, BooleanSupplier isNeeded) {
+        this.cacheScope = cacheScope;
         this.directory = directory;
         this.isNeeded = isNeeded;
     }
@@ -165,9 +165,13 @@ final class PrivateCluster implements AutoCloseable {
                 ReadPolicy.LEADER);
         NodeConfig config = createConfig(name, NodeRole.FRONT, FREE_PORT);
         List<NettyRuntime> loops =
-                process.createRuntime(name, null, hasFrontCache ? 2 : 1).getLoopRuntimes();
-        FrontCache cache = hasFrontCache
-                ? FrontCache.open(loops.getLast(), config, options.readPolicy(), FRONT_CACHE_OPTIONS)
+                process.createRuntime(name, null, cacheScope != null ? 2 : 1).getLoopRuntimes();
+        FrontCache cache = cacheScope != null
+                ? FrontCache.open(
+                                loops.getLast(),
+                                config,
+                                options.readPolicy(),
+                                FRONT_CACHE_OPTIONS.withScope(cacheScope))
                         .join()
                 : null;
         return new FrontServer(List.of(loops.getFirst()), config, options, cache);

@@ -1,6 +1,7 @@
 package io.stratagraph.server.warmup;
 
 import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.transaction.cache.CacheOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,7 +59,7 @@ public final class WarmUp {
 
     private final NodeRole role;
     private final Duration maxDuration;
-    private final boolean hasFrontCache;
+    private final CacheOptions.@Nullable Scope cacheScope;
     private final Callable<Long> compilerTaskCounter;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private volatile boolean isCancelled;
@@ -66,17 +67,21 @@ public final class WarmUp {
     private LongSupplier clientRequestCounter = () -> 0;
 
     public WarmUp(NodeRole role, Duration maxDuration) {
-        this(role, maxDuration, false);
+        this(role, maxDuration, null);
     }
 
-    /** With {@code hasFrontCache}, the private cluster has one too, so that its code is compiled. */
-    public WarmUp(NodeRole role, Duration maxDuration, boolean hasFrontCache) {
-        this(role, maxDuration, hasFrontCache, JitCompiler::countTasks);
+    /** With {@code cacheScope}, the private cluster has such a front cache too, so that its code is compiled. */
+    public WarmUp(NodeRole role, Duration maxDuration, CacheOptions.@Nullable Scope cacheScope) {
+        this(role, maxDuration, cacheScope, JitCompiler::countTasks);
     }
 
-    WarmUp(NodeRole role, Duration maxDuration, boolean hasFrontCache, Callable<Long> compilerTaskCounter) {
+    WarmUp(
+            NodeRole role,
+            Duration maxDuration,
+            CacheOptions.@Nullable Scope cacheScope,
+            Callable<Long> compilerTaskCounter) {
         this.compilerTaskCounter = compilerTaskCounter;
-        this.hasFrontCache = hasFrontCache;
+        this.cacheScope = cacheScope;
         this.role = role;
         this.maxDuration = maxDuration;
     }
@@ -181,7 +186,7 @@ public final class WarmUp {
                 : createEmptyDirectory(dataDirectory.resolve(DIRECTORY_NAME));
         try (LogFilter _ = new LogFilter();
                 JitCompiler _ = new JitCompiler(role, directory);
-                PrivateCluster cluster = new PrivateCluster(directory, hasFrontCache, () -> isActive(deadlineNanos))) {
+                PrivateCluster cluster = new PrivateCluster(directory, cacheScope, () -> isActive(deadlineNanos))) {
             if (!cluster.start(role)) {
                 return 0;
             }

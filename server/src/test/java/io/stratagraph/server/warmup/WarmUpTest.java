@@ -3,6 +3,7 @@ package io.stratagraph.server.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.transaction.cache.CacheOptions;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
@@ -15,7 +16,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.NullSource;
 
 @Timeout(120)
 class WarmUpTest {
@@ -23,9 +25,10 @@ class WarmUpTest {
     private Path directory;
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void privateClusterServesEveryKindOfRequest(boolean hasFrontCache) throws Exception {
-        try (PrivateCluster cluster = new PrivateCluster(directory, hasFrontCache, () -> true)) {
+    @NullSource
+    @EnumSource
+    void privateClusterServesEveryKindOfRequest(CacheOptions.Scope cacheScope) throws Exception {
+        try (PrivateCluster cluster = new PrivateCluster(directory, cacheScope, () -> true)) {
             assertThat(cluster.start(NodeRole.STORAGE)).isTrue();
             WarmUpClient client = cluster.connectClient();
             // The getter throws after an invalid request.
@@ -42,7 +45,7 @@ class WarmUpTest {
         WarmUp warmUp = new WarmUp(
                 NodeRole.STORAGE,
                 Duration.ofMinutes(5),
-                false,
+                null,
                 () -> taskCount.updateAndGet(count -> Math.max(0, count - 1)));
         CompletableFuture<Void> completion = warmUp.start(directory, () -> true, () -> 5_000);
 
@@ -57,7 +60,7 @@ class WarmUpTest {
     void startsNoPrivateClusterIfClientsArriveBeforeTheNodeHasCaughtUp(NodeRole role, long clientRequestCount)
             throws IOException {
         AtomicLong pollCount = new AtomicLong();
-        WarmUp warmUp = new WarmUp(role, Duration.ofMinutes(5), false, () -> 0L);
+        WarmUp warmUp = new WarmUp(role, Duration.ofMinutes(5), null, () -> 0L);
 
         // A private cluster would fail to create its directory in a regular file.
         warmUp.start(

@@ -5,6 +5,7 @@ import java.time.Duration;
 /**
  * The limits of a {@link FrontCache}.
  *
+ * @param scope which keys may get an entry
  * @param capacityBytes the memory for entries, which the partitions share in proportion to their slots
  * @param shortListLength how many edges of a list are cached at first
  * @param longListLength how many are cached at most; see {@link ListLength}
@@ -13,12 +14,19 @@ import java.time.Duration;
  * @param testsPerSample how many tested vertices a lane counts before it reports their filters; also the page size of a filter's scan
  */
 public record CacheOptions(
+        Scope scope,
         long capacityBytes,
         int shortListLength,
         int longListLength,
         int maxChangeCount,
         Duration retention,
         int testsPerSample) {
+    public enum Scope {
+        /** Only rows that pass a replicated filter. No stream is followed without a filter, and other reads bypass the cache. */
+        FILTERS,
+        ALL
+    }
+
     public CacheOptions {
         if (capacityBytes < 1
                 || shortListLength < 1
@@ -33,10 +41,16 @@ public record CacheOptions(
 
     /** The list lengths are those that a storage node keeps in memory. */
     public static CacheOptions ofCapacity(long capacityBytes) {
-        return new CacheOptions(capacityBytes, 32, 256, 64, Duration.ofMillis(100), 4_096);
+        return new CacheOptions(Scope.ALL, capacityBytes, 32, 256, 64, Duration.ofMillis(100), 4_096);
     }
 
     public CacheOptions withTestsPerSample(int count) {
-        return new CacheOptions(capacityBytes, shortListLength, longListLength, maxChangeCount, retention, count);
+        return new CacheOptions(
+                scope, capacityBytes, shortListLength, longListLength, maxChangeCount, retention, count);
+    }
+
+    public CacheOptions withScope(Scope newScope) {
+        return new CacheOptions(
+                newScope, capacityBytes, shortListLength, longListLength, maxChangeCount, retention, testsPerSample);
     }
 }

@@ -112,8 +112,10 @@ final class CachedRead implements Runnable, BatchLookup.MissListener {
             ReplicatedFilter filter = query.lookup().filter;
             MatchSet matches = partition == null || filter == null ? null : partition.findMatchSet(filter);
             boolean isRare = matches != null && matches.servesSnapshot(query.timestamp());
-            lane.missQueue.recordMiss(
-                    read.getOperation(), query.lookup().target, query.ids(), index, outcome, isFull, isRare);
+            if (isRare || lane.admitsAllKeys) {
+                lane.missQueue.recordMiss(
+                        read.getOperation(), query.lookup().target, query.ids(), index, outcome, isFull, isRare);
+            }
         }
     }
 }

@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives each followed partition the {@link MatchSet}s of the selected filters. As with a fill, a set first collects changes, and waits
+ * Gives each partition the {@link MatchSet}s of the selected filters. As with a fill, a set first collects changes, and waits
  * until the earlier locks are released. A scan then reads the partition in the background, each page at a new timestamp.
  */
 final class FilterLoader {
@@ -79,6 +79,11 @@ final class FilterLoader {
 
     /** Adds and removes sets, and starts the reads that may start. */
     void tick() {
+        if (selector.hasFilter()) {
+            streams.subscribeAll();
+        } else if (options.scope() == CacheOptions.Scope.FILTERS) {
+            streams.unsubscribeAll();
+        }
         for (Subscription subscription : streams.getSubscriptions()) {
             CacheUpdater updater = subscription.findUpdater();
             if (updater != null) {

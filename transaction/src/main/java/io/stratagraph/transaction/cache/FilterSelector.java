@@ -11,12 +11,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the {@link ReplicatedFilter}s from samples of the lanes' tests. A group of tests gets a filter once it has enough samples, with
- * the widest of their bounds. It loses the filter after a period in which that covered less than half of them. Performs no I/O.
+ * the widest of their bounds. It loses the filter after a period in which that covered less than half of them, or after many
+ * periods with few samples. Performs no I/O.
  */
 final class FilterSelector {
     static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-    private static final int MAX_FILTER_COUNT = 8;
+    /** A filter of a large graph takes minutes to load, so it outlasts a pause in the traffic. */
+    static final int MAX_IDLE_PERIOD_COUNT = 30;
+
+    static final int MAX_FILTER_COUNT = 8;
+
     private static final int MAX_GROUP_COUNT = 256;
     private static final int TESTS_PER_REQUIRED_SAMPLE = 256;
 
@@ -35,6 +40,7 @@ final class FilterSelector {
 
         private boolean isSelected;
         private int rejectionPeriodCount;
+        private int idlePeriodCount;
         private int coveredCount;
         private int uncoveredCount;
 
@@ -64,6 +70,11 @@ final class FilterSelector {
             }
         }
         return null;
+    }
+
+    /** Thread-safe. */
+    boolean hasFilter() {
+        return filters.length > 0;
     }
 
     boolean isSelected(ReplicatedFilter filter) {
@@ -101,14 +112,19 @@ final class FilterSelector {
     /** Must be called every {@link #PERIOD_NANOS}. */
     void endPeriod() {
         demands.values()
-                .removeIf(demand -> demand.isSelected
-                        ? demand.coveredCount < Math.max(minSampleCount, demand.uncoveredCount)
-                        : --demand.rejectionPeriodCount <= 0);
+                .removeIf(demand -> demand.isSelected ? isObsolete(demand) : --demand.rejectionPeriodCount <= 0);
         for (Demand demand : demands.values()) {
+            demand.idlePeriodCount = demand.coveredCount < minSampleCount ? demand.idlePeriodCount + 1 : 0;
             demand.coveredCount = 0;
             demand.uncoveredCount = 0;
         }
         publishFilters();
+    }
+
+    private boolean isObsolete(Demand demand) {
+        boolean mayStayIdle = demand.idlePeriodCount < MAX_IDLE_PERIOD_COUNT && selected.size() < MAX_FILTER_COUNT;
+        return (demand.uncoveredCount >= minSampleCount && demand.uncoveredCount > demand.coveredCount)
+                || (demand.coveredCount < minSampleCount && !mayStayIdle);
     }
 
     private void countSample(ReplicatedFilter candidate, List<PropertyFilter> tests) {

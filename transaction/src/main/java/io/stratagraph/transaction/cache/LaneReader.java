@@ -33,6 +33,7 @@ final class LaneReader implements CachedReads {
     private static final int MAX_INLINE_READ_COUNT = 256;
 
     final FrontCache cache;
+    final boolean admitsAllKeys;
     final MissQueue missQueue;
     final ReadSections.Reader sections;
     private final EventLoop loop;
@@ -55,6 +56,7 @@ final class LaneReader implements CachedReads {
 
     LaneReader(FrontCache cache, EventLoop loop, ClusterView view) {
         this.cache = cache;
+        this.admitsAllKeys = cache.options.scope() == CacheOptions.Scope.ALL;
         this.loop = loop;
         this.view = view;
         this.sections = cache.streams.sections.addReader();
@@ -69,6 +71,9 @@ final class LaneReader implements CachedReads {
                 ? null
                 : tryCreateLookup(read);
         if (lookup == null) {
+            if (mayPrecedeFilter(read)) {
+                requestSync(read.getTimestamp());
+            }
             read.readAllFromStorage();
             return;
         }
@@ -124,14 +129,27 @@ final class LaneReader implements CachedReads {
         if (read.getOperation() instanceof ReadOperation.Vertices rows) {
             List<PropertyFilter> tests = rows.query().filters();
             sampleTests(tests, read);
-            return new RowLookup(rows.query(), names, cache.filters.findFilter(tests), read.getResults(), resultBuffer);
+            ReplicatedFilter filter = cache.filters.findFilter(tests);
+            return filter != null || admitsAllKeys
+                    ? new RowLookup(rows.query(), names, filter, read.getResults(), resultBuffer)
+                    : null;
         }
-        return read.getOperation() instanceof ReadOperation.Adjacency lists
+        return admitsAllKeys
+                        && read.getOperation() instanceof ReadOperation.Adjacency lists
                         && lists.cursor() == null
                         && !lists.query().labels().isEmpty()
                         && lists.query().labels().size() <= MAX_LABEL_COUNT
                 ? new ListLookup(lists.query(), names, cache.options, read.getIds(), read.getResults(), resultBuffer)
                 : null;
+    }
+
+    /** The neighbors of several vertices are often tested next. A sync beside their read saves that test a round trip. */
+    private boolean mayPrecedeFilter(FrontierRead<?> read) {
+        return !admitsAllKeys
+                && cache.filters.hasFilter()
+                && read.getOperation() instanceof ReadOperation.Adjacency
+                && read.getIds().size() > MAX_DIRECT_KEY_COUNT
+                && read.getContext().getWorkClass() != WorkClass.BACKGROUND;
     }
 
     private void sampleTests(List<PropertyFilter> tests, FrontierRead<?> read) {

@@ -1,6 +1,7 @@
 package io.stratagraph.transaction.cache;
 
 import io.stratagraph.model.SlotRange;
+import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.Slots;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
@@ -116,7 +117,7 @@ final class StreamClient {
         if (newEpoch > epoch) {
             epoch = newEpoch;
             timestamp = 0;
-            List.copyOf(subscriptions.values()).forEach(this::unsubscribe);
+            unsubscribeAll();
         }
         if (newEpoch == epoch && newTimestamp > timestamp) {
             timestamp = newTimestamp;
@@ -152,10 +153,23 @@ final class StreamClient {
         return subscription;
     }
 
+    /** Follows every partition, as far as that is possible yet. */
+    void subscribeAll() {
+        SlotTable slots = view.getMap().slots();
+        if (subscriptions.size() < slots.getServingCount()) {
+            slots.listServingPartitions()
+                    .forEach(partition -> subscribe(slots.getRange(partition).start()));
+        }
+    }
+
+    void unsubscribeAll() {
+        List.copyOf(subscriptions.values()).forEach(this::unsubscribe);
+    }
+
     /** Merges old changes, and repeats the syncs that failed or closed nothing. Returns whether merging needs a later timestamp. */
     boolean tick() {
         if (names.isFull()) {
-            List.copyOf(subscriptions.values()).forEach(this::unsubscribe);
+            unsubscribeAll();
             names = new NameTable();
         }
         boolean hasUnmergedChanges = false;
@@ -250,7 +264,7 @@ final class StreamClient {
                         }
                     } catch (RuntimeException e) {
                         // The future would swallow it, and the entries may lack a part of the events.
-                        List.copyOf(subscriptions.values()).forEach(this::unsubscribe);
+                        unsubscribeAll();
                         runtime.failNode("Cannot apply the change stream of node=" + nodeName, e);
                     }
                     progressListener.run();

@@ -37,7 +37,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CacheUpdaterTest {
     private static final long CAPACITY_BYTES = 512 << 10;
     private static final int LIST_LENGTH = 8;
-    private static final CacheOptions OPTIONS = new CacheOptions(CAPACITY_BYTES, 2, LIST_LENGTH, 64, Duration.ZERO, 1);
+    private static final CacheOptions OPTIONS =
+            new CacheOptions(CacheOptions.Scope.ALL, CAPACITY_BYTES, 2, LIST_LENGTH, 64, Duration.ZERO, 1);
     private static final ElementId VERTEX = ElementId.of("v");
     private static final PropertyOrder NEWEST_FIRST = new PropertyOrder(KEY, true);
 
@@ -49,7 +50,8 @@ class CacheUpdaterTest {
 
     @Test
     void appliesBlindWritesInCommitOrderWhateverOrderTheyAreReleasedIn() {
-        fixture = new CacheFixture(new CacheOptions(CAPACITY_BYTES, 2, LIST_LENGTH, 64, Duration.ofMillis(1), 1));
+        fixture = new CacheFixture(
+                new CacheOptions(CacheOptions.Scope.ALL, CAPACITY_BYTES, 2, LIST_LENGTH, 64, Duration.ofMillis(1), 1));
         fillRow(VERTEX);
         fixture.lock(1, 11, setValue(KEY, 1L));
         fixture.lock(2, 11, setValue(KEY, 2L));
@@ -138,7 +140,8 @@ class CacheUpdaterTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 1_000})
     void keepsTheNewestEdgesOfAListThatOutgrowsItsLengthOrItsBytes(int valueLength) {
-        fixture = new CacheFixture(new CacheOptions(CAPACITY_BYTES, 32, 256, 64, Duration.ZERO, 1));
+        fixture = new CacheFixture(
+                new CacheOptions(CacheOptions.Scope.ALL, CAPACITY_BYTES, 32, 256, 64, Duration.ZERO, 1));
         fixture.finishListFill(fixture.beginListFill(VERTEX, LABEL), LABEL, List.of(), false, 10);
         AdjacencyQuery newest = new AdjacencyQuery(
                 Direction.OUT, List.of(LABEL), null, List.of(), NEWEST_FIRST, 15, AdjacencyQuery.Output.EDGES, null);

@@ -55,7 +55,7 @@ class ConcurrentLookupTest {
     @ParameterizedTest
     @ValueSource(ints = {64 << 10, 4 << 20})
     void everyHitHasTheValueOfItsSnapshot(int capacityBytes) throws Exception {
-        fixture = new CacheFixture(new CacheOptions(capacityBytes, 2, 6, 64, Duration.ZERO, 1));
+        fixture = new CacheFixture(new CacheOptions(CacheOptions.Scope.ALL, capacityBytes, 2, 6, 64, Duration.ZERO, 1));
         fixture.close(FIRST_TIMESTAMP);
         try (ExecutorService threads = Executors.newFixedThreadPool(READER_COUNT)) {
             List<Future<Integer>> hitCounts = IntStream.range(0, READER_COUNT)

@@ -20,7 +20,8 @@ import org.junit.jupiter.api.Test;
 
 class InterestTrackerTest {
     private final InterestSet leaderSet = new InterestSet();
-    private final CacheFixture fixture = new CacheFixture(new CacheOptions(16 << 20, 2, 6, 64, Duration.ZERO, 1));
+    private final CacheFixture fixture =
+            new CacheFixture(new CacheOptions(CacheOptions.Scope.ALL, 16 << 20, 2, 6, 64, Duration.ZERO, 1));
     private final InterestTracker tracker = fixture.updater.interest;
 
     /** An update is applied and acknowledged, applied without a response, or lost. The leader's memory may be too small. */

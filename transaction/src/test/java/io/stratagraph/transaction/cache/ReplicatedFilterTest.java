@@ -22,7 +22,8 @@ class ReplicatedFilterTest {
     private static final List<PropertyFilter> AT_LEAST_90 = createTest(Operator.GTE, 90L);
 
     /** Two samples select a filter. */
-    private final CacheFixture fixture = new CacheFixture(new CacheOptions(1 << 20, 2, 8, 64, Duration.ZERO, 512));
+    private final CacheFixture fixture =
+            new CacheFixture(new CacheOptions(CacheOptions.Scope.ALL, 1 << 20, 2, 8, 64, Duration.ZERO, 512));
 
     private final FilterSelector selector = fixture.filters;
 
@@ -95,6 +96,29 @@ class ReplicatedFilterTest {
         LongStream.range(0, 2).forEach(_ -> selector.addSample(wider));
 
         assertThat(selector.findFilter(wider)).isNotNull();
+    }
+
+    @Test
+    void keepsAnUnusedFilterForALimitedTime() {
+        selectFilter();
+        LongStream.rangeClosed(0, FilterSelector.MAX_IDLE_PERIOD_COUNT).forEach(_ -> selector.endPeriod());
+        assertThat(selector.findFilter(AT_LEAST_90)).isNotNull();
+
+        selector.endPeriod();
+
+        assertThat(selector.hasFilter()).isFalse();
+    }
+
+    @Test
+    void endsUnusedFiltersWhenNoOtherCanBeSelected() {
+        LongStream.range(0, 2 * FilterSelector.MAX_FILTER_COUNT)
+                .forEach(number -> selector.addSample(createTest(Operator.EQ, number / 2)));
+        selector.endPeriod();
+        assertThat(selectFilter()).isNull();
+
+        selector.endPeriod();
+
+        assertThat(selectFilter()).isNotNull();
     }
 
     @Test

@@ -66,9 +66,7 @@ class FrontCacheTest {
     private static final String KNOWS = "knows";
 
     private final Simulation simulation = new Simulation(1);
-    private final SimulatedCluster cluster = new SimulatedCluster(
-            simulation,
-            SimulatedLayout.SMALL.withFrontCache(new CacheOptions(1 << 20, 4, 16, 64, Duration.ofMillis(100), 2)));
+    private SimulatedCluster cluster;
     private FrontProcess reader;
     private FrontProcess writer;
     private ElementId vertex;
@@ -406,17 +404,62 @@ class FrontCacheTest {
 
     @Test
     void followsNoStreamBeforeTheUpgradeIsFinalized() {
-        cluster.getNodes().forEach(node -> node.installRelease(new VersionRange(3, 3)));
         List<SimulatedMessage> syncs = new ArrayList<>();
         simulation.getNetwork().addInterceptor(message -> isSync(message) && syncs.add(message));
-        startCluster();
+        startCluster(CacheOptions.Scope.ALL, node -> node.installRelease(new VersionRange(3, 3)));
 
         warmUp(readValue(vertex));
+        warmUp(listMatches(List.of(vertex, remote), 7L));
 
         assertThat(syncs).isEmpty();
     }
 
+    @Test
+    void cachesOnlyTheRowsThatPassAFilterInTheScopeOfFilters() {
+        startCluster(CacheOptions.Scope.FILTERS, _ -> {});
+        List<ElementId> ids = addVerticesAndLoadFilter(7L);
+        assertThat(readFromCache(listMatches(ids, 7L))).isEqualTo(List.of());
+
+        setValue(ids.get(0), 7L);
+        assertThat(read(listMatches(ids, 7L))).isEqualTo(List.of(ids.get(0)));
+        assertThat(keyReadCount).isEqualTo(1);
+        warmUp(listMatches(ids, 7L));
+        warmUp(readValue(vertex));
+        warmUp(readPage(AdjacencyQuery.of(Direction.OUT, List.of(PAID), 10, AdjacencyQuery.Output.EDGES)));
+        assertThat(getCount("fills")).isEqualTo(1);
+        assertThat(readFromCache(listMatches(ids, 7L))).isEqualTo(List.of(ids.get(0)));
+
+        setValue(ids.get(0), 8L);
+        assertThat(readFromCache(listMatches(ids, 7L))).isEqualTo(List.of());
+    }
+
+    @Test
+    void followsTheStreamsOnlyWhileItHasAFilterInTheScopeOfFilters() {
+        startCluster(CacheOptions.Scope.FILTERS, _ -> {});
+        warmUp(readValue(vertex));
+        assertThat(getCount("syncs")).isZero();
+        List<ElementId> ids = addVerticesAndLoadFilter(7L);
+
+        simulation.runFor(Duration.ofMinutes(33));
+        double syncCount = getCount("syncs");
+        setValue(ids.get(0), 7L);
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(getCount("syncs")).isPositive().isEqualTo(syncCount);
+        warmUp(listMatches(ids, 7L));
+        assertThat(read(listMatches(ids, 7L))).isEqualTo(List.of(ids.get(0)));
+    }
+
     private void startCluster() {
+        startCluster(CacheOptions.Scope.ALL, _ -> {});
+    }
+
+    private void startCluster(CacheOptions.Scope scope, Consumer<ClusterNode> prepareNode) {
+        cluster = new SimulatedCluster(
+                simulation,
+                SimulatedLayout.SMALL.withFrontCache(
+                        new CacheOptions(scope, 1 << 20, 4, 16, 64, Duration.ofMillis(100), 2)));
+        cluster.getNodes().forEach(prepareNode);
         cluster.waitUntilReady(TIMEOUT);
         simulation.await(
                 new SchemaOperator(cluster).applySchema(new SchemaSpec(List.of(), List.of(new EdgeOrder(PAID, KEY)))));

@@ -65,7 +65,11 @@ public record SimulatedLayout(
                 random.nextBoolean(),
                 random.nextInt(4) == 0 ? 0 : replicaCount,
                 random.nextInt(3) == 0 ? ReadPolicy.LEADER : ReadPolicy.ZONE,
-                random.nextInt(3) == 0 ? drawCacheOptions(random) : null);
+                switch (random.nextInt(3)) {
+                    case 0 -> drawCacheOptions(CacheOptions.Scope.ALL, random);
+                    case 1 -> drawCacheOptions(CacheOptions.Scope.FILTERS, random);
+                    default -> null;
+                });
     }
 
     /** Returns this layout with a cache in each front server. */
@@ -85,9 +89,10 @@ public record SimulatedLayout(
     }
 
     /** Draws limits at which short lists are truncated, entries are merged early or removed, and every test gets a filter. */
-    private static CacheOptions drawCacheOptions(RandomGenerator random) {
+    private static CacheOptions drawCacheOptions(CacheOptions.Scope scope, RandomGenerator random) {
         int shortListLength = random.nextInt(1, 4);
         return new CacheOptions(
+                scope,
                 1 << 20,
                 shortListLength,
                 2 * shortListLength + random.nextInt(2, 6),
