@@ -87,6 +87,33 @@ the earlier ones, so memory holds one large search. For a filter with a bound of
 The two series did not alternate, and nothing wrote during them. The stored counts were first dismissed, because they are written back with the rows and so belong to no snapshot. But they describe the state store exactly, and a scan already
 has the overlay that turns the state store into its snapshot. One point read per key of that overlay gives the difference, so the cost follows the unwritten changes and not the graph. `E().groupCount().by(label)` still moves every edge, in 5.8 s for 2 million.
 
+## Edge indexes and values of the row
+
+`E()` after the first step ran on the fallback, which pushes down only literal conditions. `explain()` then said "it scans all edges" also where the fallback used an index; the cause now names no access path.
+The look-up and disjunction rules now treat `E()` like `V()`. Key reads among the 1,200 edges of `CompositeAndEdgeSearchTest`:
+
+| Query | Scan | Now |
+| --- | --- | --- |
+| Three injected references, two of which exist | 3,600 | 2 |
+| `union(has('reference', r), has('amount', 7))` | 1,200 | 13 |
+
+| Part | Decision |
+| --- | --- |
+| Many rows | Up to 128 searches run at once, as for a composite index. One search for all values would send fewer index requests, but needs a second way to assign hits to rows |
+| A union in a write | Its parts drop repeated hits on the snapshot, and the write set is applied once to the whole. Applying it per part would lose an edge that a write moves from one part to another |
+| Other searches in a write | Stay on the fallback, which has the same access path for them |
+
+## Paging by string ids
+
+`has(id, gt('a7')).order().by(id).limit(20)` still scans the label for each page. Storage orders vertices by the slot of their hash, and no string has a successor that could be read as the next integer is.
+
+| Option | Verdict |
+| --- | --- |
+| List the ids of an existing index | Its postings are in the order of values, and omit vertices without the property |
+| Keep the first 20 ids in each partition | Fewer bytes on the network, but a new message, and the same keys are read |
+| An index on the id, declared in the schema | The only way to read 20 keys. It changes the stored schema, the intent records, builds, loads and `index verify`, so it needs a new feature version. Not built |
+| Copy the id to an indexed property | Works today, at the same cost per write. The manual names it |
+
 ## The type of an extremum
 
 TinkerPop's `max()` promotes its result to the widest type among all its inputs. An index that read one value returned `5` where a scan that also met `2.5` returned `5.0`, so the answer depended on the plan.

@@ -80,19 +80,10 @@ final class EdgeOverlay {
 
     /** Returns the edges of the whole graph that {@code search} finds. */
     CompletableFuture<Page<EdgeRecord>> findEdges(VertexFinder finder, EdgeSearch search, int expectedCount) {
-        AdjacencyQuery query = new AdjacencyQuery(
-                Direction.OUT,
-                search.labels,
-                null,
-                search.filters,
-                null,
-                AdjacencyQuery.NO_LIMIT,
-                AdjacencyQuery.Output.EDGES,
-                null);
         int startSequence = writes.getEdgeChanges().size();
-        List<EdgeRecord> ownEdges = selectCurrent(writes.getEdgeChanges(), query::matches);
+        List<EdgeRecord> ownEdges = selectCurrent(writes.getEdgeChanges(), search::matches);
         return finder.findStoredEdges(search, expectedCount)
-                .thenApply(page -> page.mapPages(edges -> applyChanges(edges, startSequence, query::matches))
+                .thenApply(page -> page.mapPages(edges -> applyChanges(edges, startSequence, search::matches))
                         .mergeItems(ownEdges, null));
     }
 

@@ -14,6 +14,7 @@ import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.EdgeOrder;
+import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.transaction.read.Page;
 import io.stratagraph.transaction.read.Snapshot;
@@ -235,11 +236,35 @@ public final class GraphReader {
         return EdgeSearch.planSearch(snapshot, labels, filters, null);
     }
 
-    /** Like {@link #planEdgeSearch} for a prefix of the results in {@code order}. Returns null in a write transaction, and if no index yields that order. */
+    /** Like the other overload, but the search may omit the edges that fail one of {@code disjunctions}. */
+    public EdgeSearch planEdgeSearch(
+            List<String> labels, List<PropertyFilter> filters, List<Disjunction> disjunctions) {
+        return EdgeSearch.planSearch(snapshot, new VertexQuery(labels, filters, true, null), disjunctions);
+    }
+
+    /**
+     * Like {@link #planEdgeSearch} for a prefix of the results in {@code order}. Returns null in a write transaction, if no index yields that
+     * order, and if one of {@code disjunctions} promises fewer candidates.
+     */
     public @Nullable EdgeSearch planOrderedEdgeSearch(
-            List<String> labels, List<PropertyFilter> filters, PropertyOrder order) {
+            List<String> labels, List<PropertyFilter> filters, PropertyOrder order, List<Disjunction> disjunctions) {
         EdgeSearch search = EdgeSearch.planSearch(snapshot, labels, filters, new SearchOrder(order, false));
-        return state == null && search.isOrdered() ? search : null;
+        return state == null
+                        && search.isOrdered()
+                        && !planEdgeSearch(labels, filters, disjunctions).isUnion()
+                ? search
+                : null;
+    }
+
+    /** Returns whether {@code key} is a property of a ready edge index for each of {@code labels}, or for all labels if there are none. */
+    public boolean hasEdgeIndex(List<String> labels, String key) {
+        return (labels.isEmpty() ? List.of(IndexDefinition.ANY_LABEL) : labels)
+                .stream()
+                        .allMatch(label -> snapshot.getSchema().indexes().stream()
+                                .anyMatch(index -> index.coversEdges()
+                                        && index.acceptsLabel(label)
+                                        && index.properties().contains(key)
+                                        && index.isReadyAt(snapshot.getTimestamp())));
     }
 
     /** See {@link Snapshot#tryCountEdges}. The result is also null in a write transaction, which must validate what it counts. */
@@ -336,6 +361,11 @@ public final class GraphReader {
         } else if (reads != null && !search.usesClaims()) {
             reads.getUpsertGuard().vertexSearches.addSearch(search.query.labels(), search.query.filters());
         }
+    }
+
+    /** Guards the creation of an edge that {@code search} could find. */
+    public void registerEdgeSearch(EdgeSearch search) {
+        search.listParts().forEach(part -> registerEdgeSearch(part.labels, part.filters));
     }
 
     /** Guards the creation of an edge that {@link #findEdges} could find with these arguments. */

@@ -244,6 +244,9 @@ final class VertexFinder {
 
     /** Runs {@code search} on the snapshot, without the transaction's writes. */
     CompletableFuture<Page<EdgeRecord>> findStoredEdges(EdgeSearch search, int expectedCount) {
+        if (search.isUnion()) {
+            return search.concatenateParts(part -> findStoredEdges(part, expectedCount));
+        }
         if (state == null) {
             return search.findStored(indexClient, snapshot, expectedCount);
         }

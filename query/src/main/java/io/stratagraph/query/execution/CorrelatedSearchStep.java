@@ -12,7 +12,6 @@ import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.value.GremlinValues;
 import io.stratagraph.query.execution.batch.TraverserBatch;
-import io.stratagraph.query.language.PropertyFilters;
 import io.stratagraph.query.plan.KeyDemand;
 import io.stratagraph.query.plan.PlanNode.Correlation;
 import io.stratagraph.query.plan.PlanNode.Search;
@@ -36,7 +35,6 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.tinkerpop.gremlin.process.traversal.P;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +50,7 @@ final class CorrelatedSearchStep implements WindowOperator.Step {
     private static final long MAX_BATCH_BYTES = 4 << 20;
 
     /** The first page of each is held at once. */
-    private static final int MAX_CONCURRENT_SEARCH_COUNT = 128;
+    static final int MAX_CONCURRENT_SEARCH_COUNT = 128;
 
     private final Scope scope;
     private final Search node;
@@ -75,11 +73,7 @@ final class CorrelatedSearchStep implements WindowOperator.Step {
         Predicate<Correlation> isServed = correlation -> correlation.key() == null
                 || (!correlation.isAlternative() && compositeKeys.contains(correlation.key()))
                 || hasIndex(correlation.key());
-        boolean servesAlternatives =
-                node.correlations().stream().filter(Correlation::isAlternative).allMatch(isServed);
-        this.correlations = node.correlations().stream()
-                .filter(correlation -> correlation.isAlternative() ? servesAlternatives : isServed.test(correlation))
-                .toList();
+        this.correlations = RowConditions.selectServed(node.correlations(), isServed);
         List<String> keys = correlations.stream()
                 .map(Correlation::key)
                 .filter(Objects::nonNull)
@@ -95,7 +89,7 @@ final class CorrelatedSearchStep implements WindowOperator.Step {
         List<PropertyFilter> filters = new ArrayList<>(node.filter().filters());
         node.correlations().stream()
                 .filter(correlation -> !correlation.isAlternative())
-                .forEach(correlation -> filters.addAll(createFilters(correlation, List.of(""))));
+                .forEach(correlation -> filters.addAll(RowConditions.createFilters(correlation, List.of(""))));
         return filters.size() < 2
                 ? List.of()
                 : reader.planSearch(new VertexQuery(node.filter().labels(), filters, true, List.of()))
@@ -161,48 +155,8 @@ final class CorrelatedSearchStep implements WindowOperator.Step {
 
     /** Returns the search for the values of each correlation, which may be unknown, or null if no vertex can pass. */
     private @Nullable VertexSearch planRowSearch(IntFunction<@Nullable Collection<?>> valuesByIndex) {
-        List<PropertyFilter> filters = new ArrayList<>();
-        List<Disjunction.Alternative> alternatives = new ArrayList<>();
-        for (int index = 0; index < correlations.size(); index++) {
-            Correlation correlation = correlations.get(index);
-            Collection<?> values = valuesByIndex.apply(index);
-            boolean isUnsatisfiable = values != null && values.isEmpty();
-            if (!correlation.isAlternative() && isUnsatisfiable) {
-                return null;
-            }
-            if (!correlation.isAlternative()) {
-                filters.addAll(createFilters(correlation, values));
-            } else if (!isUnsatisfiable) {
-                alternatives.add(new Disjunction.Alternative(List.of(), createFilters(correlation, values), List.of()));
-            }
-        }
-        if (alternatives.isEmpty()) {
-            return correlations.stream().anyMatch(Correlation::isAlternative) ? null : planSearch(filters, List.of());
-        }
-        return planSearch(filters, List.of(new Disjunction(alternatives)));
-    }
-
-    /** Returns one filter, or none if none stands for {@code values}. Only equality has several values. */
-    static List<PropertyFilter> createFilters(Correlation correlation, @Nullable Collection<?> values) {
-        if (correlation.key() == null
-                || values == null
-                || !values.stream().allMatch(CorrelatedSearchStep::isComparable)) {
-            return List.of();
-        }
-        return List.of(
-                values.size() == 1
-                        ? PropertyFilter.of(
-                                correlation.key(),
-                                correlation.operator(),
-                                values.iterator().next())
-                        : PropertyFilter.of(correlation.key(), WITHIN, List.copyOf(values)));
-    }
-
-    /** The last step label of a pattern takes NaN for equal to itself, and a filter does not. */
-    private static boolean isComparable(@Nullable Object value) {
-        return !(value instanceof P)
-                && PropertyFilters.tryTranslate("", value) != null
-                && GremlinValues.areEqual(value, value);
+        RowConditions conditions = RowConditions.tryCreate(correlations, valuesByIndex);
+        return conditions == null ? null : planSearch(conditions.filters(), conditions.disjunctions());
     }
 
     private VertexSearch planSearch(List<PropertyFilter> addedFilters, List<Disjunction> addedDisjunctions) {

@@ -1,25 +1,18 @@
 package io.stratagraph.query.execution;
 
 import io.stratagraph.model.graph.Direction;
-import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.query.AdjacencyQuery;
-import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.query.execution.batch.TraverserBatch;
 import io.stratagraph.query.plan.ElementFilter;
 import io.stratagraph.query.plan.PlanNode.EdgeScan;
 import io.stratagraph.query.plan.PlanNode.Expand;
 import io.stratagraph.query.plan.PlanNode.Search;
 import io.stratagraph.query.plan.rewrite.PushdownRules;
-import io.stratagraph.query.plan.value.EdgeValue;
-import io.stratagraph.transaction.EdgeSearch;
-import io.stratagraph.transaction.GraphReader;
-import io.stratagraph.transaction.VertexSearch;
-import io.stratagraph.transaction.read.Page;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** {@code E()} with a filter, through an index or by a scan. */
+/** {@code E()} with a filter: counts the edges where that suffices, and else runs an {@link EdgeSearchStep}. */
 final class EdgeScanner {
     private EdgeScanner() {}
 
@@ -30,18 +23,7 @@ final class EdgeScanner {
         if (node.isCounted() && filter.filters().isEmpty() && scope.context.transaction.isReadOnly()) {
             return new WindowOperator(scope, input, window -> countEdges(scope, filter.labels(), window));
         }
-        return new WindowOperator(
-                scope,
-                input,
-                window -> Operator.defer(demand -> new PageOperator(
-                        scope,
-                        window,
-                        findEdges(
-                                        scope.context.transaction.getReader(),
-                                        filter,
-                                        SearchStep.choosePageSize(demand.getRowCount(window.getInvocation(0))))
-                                .thenApply(List::of),
-                        _ -> {})));
+        return new WindowOperator(scope, input, new EdgeSearchStep(scope, node));
     }
 
     /** Emits rows whose total bulk is the number of edges, from the counts of the partitions, or else from a count at each vertex. */
@@ -64,35 +46,5 @@ final class EdgeScanner {
             }
             return Operator.emitBatch(rows);
         });
-    }
-
-    /** Names the indexes or the scan that {@code node} uses. */
-    static String describeAccessPath(GraphReader reader, EdgeScan node) {
-        EdgeSearch search =
-                reader.planEdgeSearch(node.filter().labels(), node.filter().filters());
-        return search.isScan() && node.isCounted() ? "count" : search.getDescription();
-    }
-
-    private static CompletableFuture<Page<Object>> findEdges(GraphReader reader, ElementFilter filter, int pageSize) {
-        return reader.findEdgesWithoutGuard(reader.planEdgeSearch(filter.labels(), filter.filters()), pageSize)
-                .thenApply(page -> guardCreation(reader, filter, page).mapPages(EdgeScanner::convertEdges));
-    }
-
-    static List<Object> convertEdges(List<EdgeRecord> edges) {
-        return edges.stream()
-                .<Object>map(edge -> new EdgeValue(edge, Direction.IN))
-                .toList();
-    }
-
-    /** A scan of {@code g.tx()} may be the look-up of an upsert. */
-    private static Page<EdgeRecord> guardCreation(GraphReader reader, ElementFilter filter, Page<EdgeRecord> page) {
-        if (VertexSearch.mayPrecedeCreation(
-                new VertexQuery(filter.labels(), filter.filters(), true, null),
-                () -> !page.items().isEmpty() || page.hasNext())) {
-            reader.registerEdgeSearch(filter.labels(), filter.filters());
-        }
-        return page.items().isEmpty() && page.hasNext()
-                ? new Page<>(page.items(), () -> page.readNext().thenApply(next -> guardCreation(reader, filter, next)))
-                : page;
     }
 }

@@ -32,6 +32,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.tinkerpop.gremlin.structure.Direction;
 import org.apache.tinkerpop.gremlin.structure.T;
@@ -81,6 +82,9 @@ final class LookupPrefetcher {
     }
 
     private static Operator prefetchWindow(Scope scope, Prefetch node, TraverserBatch window) {
+        if (node.lookup() instanceof PlanNode.EdgeScan scan) {
+            return prefetchEdges(scope, new EdgeSearchStep(scope, scan), window);
+        }
         List<List<PlanNode>> operandPlans = node.lookup() instanceof ComputedMerge merge
                 ? List.of(merge.search())
                 : node.lookup().children();
@@ -97,9 +101,28 @@ final class LookupPrefetcher {
                     prefetcher.addMerge(map, ((ComputedMerge) node.lookup()).isEdge());
                 }
             }
-            return scope.context.emitAfter(
-                    scope.context.transaction.getCounters().countAsOneRoundTrip(prefetcher::startReads), _ -> window);
+            return prefetcher.emitAfterReads(scope, window);
         });
+    }
+
+    private static Operator prefetchEdges(Scope scope, EdgeSearchStep step, TraverserBatch window) {
+        LookupOperands operands = step.startOperands(window);
+        return Operator.defer(_ -> {
+            if (!operands.poll()) {
+                return null;
+            }
+            LookupPrefetcher prefetcher = new LookupPrefetcher(scope.context.transaction);
+            IntStream.range(0, window.size())
+                    .mapToObj(row -> step.planRowSearch(index -> operands.findValues(index, row)))
+                    .filter(Objects::nonNull)
+                    .forEach(search -> prefetcher.edgeSearches.addAll(search.listParts()));
+            return prefetcher.emitAfterReads(scope, window);
+        });
+    }
+
+    private Operator emitAfterReads(Scope scope, TraverserBatch window) {
+        return scope.context.emitAfter(
+                scope.context.transaction.getCounters().countAsOneRoundTrip(this::startReads), _ -> window);
     }
 
     private void addSearch(Search search, @Nullable Object[] operands) {
@@ -122,7 +145,7 @@ final class LookupPrefetcher {
         for (int index = 0; index < operands.length; index++) {
             Correlation correlation = search.correlations().get(index);
             if (!correlation.isAlternative() && !Values.isAbsent(operands[index])) {
-                filters.addAll(CorrelatedSearchStep.createFilters(correlation, Values.getItems(operands[index])));
+                filters.addAll(RowConditions.createFilters(correlation, Values.getItems(operands[index])));
             }
         }
         return filters;

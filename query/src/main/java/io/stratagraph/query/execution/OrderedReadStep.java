@@ -92,7 +92,7 @@ final class OrderedReadStep implements WindowOperator.Step {
                         window,
                         IntStream.range(0, search.correlations().size())
                                 .boxed()
-                                .flatMap(index -> CorrelatedSearchStep.createFilters(
+                                .flatMap(index -> RowConditions.createFilters(
                                         search.correlations().get(index), operands.findValues(index, 0))
                                         .stream())
                                 .toList()));
@@ -221,7 +221,7 @@ final class OrderedReadStep implements WindowOperator.Step {
                 : labels.stream().distinct().map(List::of).toList();
         List<EdgeSearch> searches = parts.stream()
                 .map(part -> reader.planOrderedEdgeSearch(
-                        part, bounded, new PropertyOrder(key, node.order().descending())))
+                        part, bounded, new PropertyOrder(key, node.order().descending()), scan.disjunctions()))
                 .filter(Objects::nonNull)
                 .toList();
         return searches.size() == parts.size() ? searches : List.of();
@@ -233,7 +233,7 @@ final class OrderedReadStep implements WindowOperator.Step {
                 count -> reader.findEdgesWithoutGuard(search, count),
                 edge -> Collections.singletonList(
                         edge.properties().get(node.order().key())),
-                EdgeScanner::convertEdges,
+                EdgeSearchStep::convertEdges,
                 false);
         search.setPageSizes(source::getRequestedCount);
         return source;

@@ -101,7 +101,7 @@ final class PlanReports {
     private static PlanPrinter createPrinter(QueryContext context) {
         return new PlanPrinter(node -> switch (node) {
             case OrderedRead read -> new OrderedReadStep(new Scope(context), read).describeAccessPath();
-            case PlanNode.EdgeScan scan -> EdgeScanner.describeAccessPath(context.transaction.getReader(), scan);
+            case PlanNode.EdgeScan scan -> new EdgeSearchStep(new Scope(context), scan).describeAccessPath();
             default -> new SearchStep(new Scope(context), (Search) node).describeAccessPath();
         });
     }

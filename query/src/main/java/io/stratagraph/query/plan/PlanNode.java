@@ -93,11 +93,11 @@ public sealed interface PlanNode {
     }
 
     /**
-     * A vertex passes only if one of its values of {@code key} has the relation {@code operator} to a result of {@code operand}.
+     * An element passes only if one of its values of {@code key} has the relation {@code operator} to a result of {@code operand}.
      *
-     * @param key null for the vertex itself or its id
+     * @param key null for the element itself or its id
      * @param operand takes the input row of the read, and has at most one result: a collection
-     * @param isAlternative whether the vertex only has to meet one of the search's correlations that have this flag
+     * @param isAlternative whether the element only has to meet one of the search's correlations that have this flag
      */
     record Correlation(@Nullable String key, Operator operator, List<PlanNode> operand, boolean isAlternative) {}
 
@@ -135,12 +135,25 @@ public sealed interface PlanNode {
     }
 
     /**
-     * {@code E()} as the first step of a query that does not write.
+     * {@code E()} with a filter. Its {@code disjunctions} and {@code correlations} are like those of a {@link Search}.
      *
      * @param filter has no residual
      * @param isCounted whether only the number of edges is used, so that any rows with that total bulk may stand for them
      */
-    record EdgeScan(ElementFilter filter, boolean isCounted) implements PlanNode {}
+    record EdgeScan(
+            ElementFilter filter, boolean isCounted, List<Disjunction> disjunctions, List<Correlation> correlations)
+            implements PlanNode {
+        public static final EdgeScan ALL = new EdgeScan(ElementFilter.ALL, false, List.of(), List.of());
+
+        public EdgeScan withCorrelations(List<Correlation> newCorrelations) {
+            return new EdgeScan(filter, isCounted, disjunctions, newCorrelations);
+        }
+
+        @Override
+        public List<List<PlanNode>> children() {
+            return correlations.stream().map(Correlation::operand).toList();
+        }
+    }
 
     /** Runs {@code ordered} if storage keeps the edges with {@code labels} sorted by {@code key}, and else {@code unordered}. Neither has state. */
     record ChooseByEdgeOrder(List<String> labels, String key, List<PlanNode> ordered, List<PlanNode> unordered)
@@ -508,7 +521,7 @@ public sealed interface PlanNode {
     /** {@code property(set, key, value)} with a literal value. */
     record AddToSet(String key, Object value) implements Write {}
 
-    /** Passes each row, after it has read for all of them what {@code lookup}, a {@link ComputedMerge} or a correlated {@link Search}, will read for one. */
+    /** Passes each row, after it has read for all of them what {@code lookup}, a {@link ComputedMerge} or a correlated {@link Search} or {@link EdgeScan}, will read for one. */
     record Prefetch(PlanNode lookup) implements PlanNode {}
 
     /** {@code call('search', parameters)}. */

@@ -94,10 +94,7 @@ public final class PlanPrinter {
                         + describePushdown(
                                 search.filter().labels(), search.filter().filters(), null, search.limit())
                         + describeResidual(search.filter())
-                        + search.correlations().stream()
-                                .map(correlation -> " per row " + Objects.requireNonNullElse(correlation.key(), "id")
-                                        + " " + formatName(correlation.operator()))
-                                .collect(Collectors.joining());
+                        + describeCorrelations(search.correlations());
             case OrderedRead read ->
                 accessPaths.apply(read) + ","
                         + describePushdown(
@@ -107,7 +104,9 @@ public final class PlanPrinter {
                                         Objects.requireNonNullElse(read.order().key(), "id"),
                                         read.order().descending()),
                                 read.limit());
-            case EdgeScan scan -> accessPaths.apply(scan) + "," + describeFilter(scan.filter());
+            case EdgeScan scan ->
+                accessPaths.apply(scan) + "," + describeFilter(scan.filter())
+                        + describeCorrelations(scan.correlations());
             case Expand expand -> describeExpansion(expand);
             case Has has -> describeFilter(has.filter());
             case ReadProperties read -> formatName(read.view()) + " " + read.keys();
@@ -151,5 +150,12 @@ public final class PlanPrinter {
 
     private static String formatName(Enum<?> constant) {
         return constant.name().toLowerCase(Locale.ROOT);
+    }
+
+    private static String describeCorrelations(List<PlanNode.Correlation> correlations) {
+        return correlations.stream()
+                .map(correlation -> " per row " + Objects.requireNonNullElse(correlation.key(), "id") + " "
+                        + formatName(correlation.operator()))
+                .collect(Collectors.joining());
     }
 }

@@ -177,6 +177,7 @@ public final class Plans {
     public static @Nullable PlanNode createRetest(PlanNode node) {
         ElementFilter filter = switch (node) {
             case Search search -> search.filter();
+            case EdgeScan scan -> scan.filter();
             case EdgeLookup _ -> ElementFilter.ALL;
             case Expand expand
             when expand.getQuery().output() == AdjacencyQuery.Output.EDGES ->

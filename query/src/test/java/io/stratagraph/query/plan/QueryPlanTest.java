@@ -64,6 +64,7 @@ class QueryPlanTest {
             g.V(1).aggregate('x').property('n', 1)                  | aggregate
             g.V(1).aggregate('x').limit(0).cap('x')                 | limit
             g.V(1).property(set, 'tag', values('name'))             | property
+            g.V(1).local(E().has('paid', 'n', 1).drop())            | E
             g.E().drop()                                            | E
             g.V(1).out().range(3, 1)                                 | range
             g.V(1).has('~label', 'x')                               | has

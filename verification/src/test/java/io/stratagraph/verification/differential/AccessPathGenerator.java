@@ -28,7 +28,8 @@ final class AccessPathGenerator {
     }
 
     GraphTraversal<?, ?> generateRead(GraphTraversalSource g) {
-        return switch (data.nextInt(24)) {
+        return switch (data.nextInt(28)) {
+            case 24, 25, 26, 27 -> new EdgeLookupGenerator(data).generateRead(g);
             case 18, 19, 20, 21, 22, 23 -> new CompositeGenerator(data).generateRead(g);
             case 16, 17 -> new BatchGenerator(data).generateRead(g);
             case 0, 1, 2 -> sortVertices(g);
@@ -45,7 +46,8 @@ final class AccessPathGenerator {
     /** Each write depends on a look-up that the writes for earlier rows change. */
     GraphTraversal<?, ?> generateWrite(GraphTraversalSource g) {
         String key = data.pickOne("age", "name");
-        return switch (data.nextInt(9)) {
+        return switch (data.nextInt(12)) {
+            case 9, 10, 11 -> new EdgeLookupGenerator(data).generateWrite(g);
             case 7, 8 -> new CompositeGenerator(data).generateWrite(g);
             case 6 ->
                 g.E().where(__.outV().hasId(data.nextVertexId()))

@@ -18,7 +18,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A serializable write must fail if another transaction has changed what one of its access paths returned, although that path read
- * few of the elements. Account n has the time 10 n, the phone p(n / 2), and has paid account 0. {@code A} stands for {@code V().hasLabel('account')}.
+ * few of the elements. Account n has the time 10 n, the phone p(n / 2), and has paid account 0. {@code A} stands for {@code V().hasLabel('account')},
+ * and {@code P} for {@code E().hasLabel('paid')}.
  */
 class AccessPathPhantomTest {
     private static final String SCHEMA = """
@@ -26,6 +27,8 @@ class AccessPathPhantomTest {
               - {label: account, property: email, type: string, unique: true}
               - {label: account, property: phone, type: string}
               - {label: account, property: time, type: long}
+              - {element: edge, label: paid, property: time, type: long}
+              - {element: edge, label: paid, property: reference, type: string}
             edge_order:
               - {label: paid, property: time}
             """;
@@ -74,12 +77,18 @@ class AccessPathPhantomTest {
             V(0).inE('paid').values('time').max()                             | V(8).addE('paid').to(V(0)).property('time', 991) | false
             V(0).inE('paid').values('time').max()                             | V(8).addE('paid').to(V(0)).property('time', 5)   | true
             V(0).inE('paid').order().by('time').tail(1)                       | V(8).addE('paid').to(V(0)).property('time', 991) | false
+            inject(50, 55).as('r').P.where(eq('r')).by('time').by()           | V(8).addE('paid').to(V(0)).property('time', 55)  | false
+            inject(50, 55).as('r').P.where(eq('r')).by('time').by()           | V(5).outE('paid').property('time', 56)           | false
+            inject(50, 55).as('r').P.where(eq('r')).by('time').by()           | V(8).addE('paid').to(V(0)).property('time', 56)  | true
+            P.union(has('time', 50), has('reference', 'none'))                | V(9).outE('paid').property('reference', 'none')  | false
+            P.union(has('time', 50), has('reference', 'none'))                | V(9).outE('paid').property('reference', 'other') | true
             V(7).repeat(both().simplePath()).until(has('account', 'phone', 'none')).limit(1) | V(9).property('phone', 'none')    | false
             inject([[phone: 'p1'], [phone: 'none']]).unfold().mergeV(merge([(T.label): 'account'])) | V(9).property('phone', 'none') | false
             inject([[(to): 0], [(to): 1]]).unfold().mergeE(merge([(T.label): 'knows', (from): 7]))  | V(7).addE('knows').to(V(1))    | false
             """)
     void conflictsOnlyWithAChangeOfItsResult(String steps, String concurrentSteps, boolean commits) {
-        String script = "g." + steps.replace("A.", "V().hasLabel('account').") + ".count().addV('audit')";
+        String script = "g." + steps.replace("A.", "V().hasLabel('account').").replace("P.", "E().hasLabel('paid').")
+                + ".count().addV('audit')";
         List<GraphTransaction> transactions =
                 List.of(runner.front.beginTransaction(WriteOptions.DEFAULT), runner.front.beginTransaction());
         transactions.forEach(transaction -> runner.front.run(() -> runner.startScript(transaction, script)));

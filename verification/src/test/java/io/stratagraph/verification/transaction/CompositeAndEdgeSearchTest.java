@@ -94,6 +94,27 @@ class CompositeAndEdgeSearchTest {
             E().has('reference', 'r7')                                                | scan                                | 1   | 1200
             E().hasLabel('paid', 'knows').has('reference', 'r7')                      | scan                                | 1   | 1200
             V().has('paid', 'reference', 'r7')                                        | scan                                | 0   | 0
+            inject('r7', 'r8', 'none').as('r').P.where(eq('r')).by('reference').by()  | index edge paid.reference           | 2   | 2
+            inject('r7', 'r8').as('r').P.where(values('reference').as('r')).outV()    | per row reference eq                | 2   | 4
+            inject(['r7', 'r8']).as('r').P.where(within('r')).by('reference').by()    | index edge paid.reference           | 2   | 2
+            V(7).outE('paid').as('e').P.where(eq('e')).by('amount')                   | index edge paid.(amount, time)      | 12  | 13
+            V(7).outE('paid').as('e').P.where(eq('e')).by('amount').where(lt('e')).by('time') | index edge paid.(amount, time) | 0 | 1
+            V(7).outE('paid').as('e').P.or(where(eq('e')).by('amount'), where(eq('e')).by('reference')) | and index edge paid.reference | 12 | 14
+            V(7).as('v').P.where(eq('v')).by('time')                                  | scan                                | 1   | 1202
+            inject('r7').as('r').P.where(neq('r')).by('reference').by()               | scan                                | 1199 | 1200
+            inject('r7').as('r').P.not(where(eq('r')).by('reference').by())           | scan                                | 1199 | 1200
+            inject('r7').as('r').P.limit(2000).where(eq('r')).by('reference').by()    | scan                                | 1   | 1200
+            inject('r7').as('r').E().where(eq('r')).by('reference').by()              | scan                                | 1   | 1200
+            V(1, 2).P.has('reference', 'r7')                                          | index edge paid.reference           | 2   | 4
+            P.union(has('reference', 'r7'), has('amount', 7))                         | and index edge paid.(amount, time)  | 13  | 13
+            P.or(has('reference', 'r7'), has('amount', 7))                            | and index edge paid.(amount, time)  | 12  | 13
+            P.coalesce(has('reference', 'r8').inV(), has('amount', 7).outV())         | and index edge paid.(amount, time)  | 13  | 13
+            P.or(has('reference', 'r8'), has('amount', 7)).order().by('reference').limit(3) | unordered                     | 3   | 13
+            P.or(has('reference', gt('r7')), has('reference', 'r7').has('time', 0)).order().by('reference').limit(3) | order reference | 3 | 10
+            union(P.has('reference', 'r7'), P.has('amount', 7))                       | index edge paid.(amount, time)      | 13  | 13
+            E().union(has('paid', 'reference', 'r7'), has('refunded', 'reference', 'r7')) | and index edge refunded.reference | 1 | 1
+            P.union(has('reference', 'r7'), has('time', 7))                           | scan                                | 2   | 1200
+            P.union(has('reference', 'r7'), not(has('amount', gt(0))))                | scan                                | 13  | 1200
             E().has('account', 'bank', 7)                                             | scan                                | 0   | 1200
             """)
     void choosesTheAccessPath(String steps, String accessPath, int resultCount, long maxKeyReadCount) {
@@ -111,6 +132,8 @@ class CompositeAndEdgeSearchTest {
             [(T.label): 'account', 'bank': 7, 'number': N]                  | mergeV()
             [(T.label): 'account', 'country': 'c1', 'plan': 0, 'time': N]   | mergeV()
             [(T.label): 'paid', 'reference': 'rN']                          | mergeE().option(onCreate, [(from): 1, (to): 2])
+            'rN' | as('r').P.where(eq('r')).by('reference').by().property('status', 'refunded')
+            'rN' | as('r').coalesce(P.where(eq('r')).by('reference').by(), addE('paid').from(V(1)).to(V(2)).property('reference', select('r')))
             ['b': 7, 'n': N] | as('r').coalesce(V().hasLabel('account').where(eq('r')).by('bank').by(select('b')).where(eq('r')).by('number').by(select('n')), addV('account'))
             """)
     void looksUpTheRowsOfAnUpsertTogether(String row, String upsert) {
@@ -135,8 +158,9 @@ class CompositeAndEdgeSearchTest {
                 .collect(Collectors.joining(", "));
         GraphTransaction transaction = runner.front.beginTransaction(WriteOptions.DEFAULT);
         long startNanos = runner.simulation.getNanos();
-        ScriptRunner.Outcome outcome = runner.front.run(
-                () -> runner.startScript(transaction, "g.inject([%s]).unfold().%s.id()".formatted(rows, upsert)));
+        ScriptRunner.Outcome outcome = runner.front.run(() -> runner.startScript(
+                transaction,
+                "g.inject([%s]).unfold().%s.id()".formatted(rows, upsert.replace("P.", "E().hasLabel('paid')."))));
         assertThat(outcome.results()).hasSize(rowCount);
         assertThat(outcome.keyReadCount()).isLessThanOrEqualTo(3L * rowCount);
         return runner.simulation.getNanos() - startNanos;

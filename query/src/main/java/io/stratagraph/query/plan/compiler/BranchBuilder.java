@@ -72,7 +72,7 @@ final class BranchBuilder {
                         !builder.isAtStart()
                                 || (!builder.compiler.isMutating
                                         && builder.compiler.features.getPathMode() != PathMode.FULL
-                                        && Arrays.stream(arguments).allMatch(BranchBuilder::startsAtVertices)),
+                                        && Arrays.stream(arguments).allMatch(BranchBuilder::startsAtElements)),
                         "it is the start step, and a branch uses its input");
                 addBranch(null, arguments);
             }
@@ -86,8 +86,8 @@ final class BranchBuilder {
         }
     }
 
-    private static boolean startsAtVertices(@Nullable Object child) {
-        return new StepCursor(PlanBuilder.getSteps(child)).peekName().equals("V");
+    private static boolean startsAtElements(@Nullable Object child) {
+        return List.of("V", "E").contains(new StepCursor(PlanBuilder.getSteps(child)).peekName());
     }
 
     private List<PlanNode> buildPerInput(@Nullable Object argument) {

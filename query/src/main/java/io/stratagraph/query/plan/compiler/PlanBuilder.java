@@ -260,9 +260,8 @@ final class PlanBuilder {
         for (Object argument : Arguments.unrollArguments(arguments)) {
             ids.add(Arguments.toScalar(argument instanceof Edge edge ? edge.id() : argument));
         }
-        requireSupport(
-                !ids.isEmpty() || (arguments.length == 0 && isAtStart()), "it scans all edges for each traverser");
-        nodes.add(ids.isEmpty() ? new EdgeScan(ElementFilter.ALL, false) : new EdgeLookup(ids));
+        requireSupport(!ids.isEmpty() || arguments.length == 0, "the list of ids is empty");
+        nodes.add(ids.isEmpty() ? EdgeScan.ALL : new EdgeLookup(ids));
     }
 
     private static String toDirectionName(Object[] arguments) {

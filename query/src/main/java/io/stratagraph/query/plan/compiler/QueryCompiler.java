@@ -171,9 +171,16 @@ public final class QueryCompiler {
         rewritePlan(plan, new PlanUsage(true, false, PlanNode.UNBOUNDED, resultKeys));
         currentStep = "E";
         requireSupport(
-                !isMutating || !(plan.getFirst() instanceof PlanNode.EdgeScan),
-                "it scans all edges in a query that writes");
+                !isMutating || !Plans.containsNode(plan, QueryCompiler::isPlainEdgeSearch),
+                "it searches for edges by literal conditions in a query that writes");
         return plan;
+    }
+
+    /** The fallback has the same access path for such a search. */
+    private static boolean isPlainEdgeSearch(PlanNode node) {
+        return node instanceof PlanNode.EdgeScan scan
+                && scan.correlations().isEmpty()
+                && scan.disjunctions().isEmpty();
     }
 
     /** The executor identifies an element by its id, so it cannot distinguish a dropped element from its replacement. */

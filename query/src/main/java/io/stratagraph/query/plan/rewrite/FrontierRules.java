@@ -92,6 +92,7 @@ final class FrontierRules {
         return node instanceof Expand
                         || node instanceof ExpandDistinct
                         || node instanceof Search
+                        || node instanceof PlanNode.EdgeScan
                         || node instanceof OrderedRead
                         || node instanceof TermSearch
                         || node instanceof Apply

@@ -65,6 +65,10 @@ final class LookupRules {
                 plan.set(
                         index,
                         search.withCorrelations(new LookupRules(query, null).visitSource(laterSteps).correlations));
+            } else if (plan.get(index) instanceof PlanNode.EdgeScan scan) {
+                plan.set(
+                        index,
+                        scan.withCorrelations(new LookupRules(query, null).visitSource(laterSteps).correlations));
             } else if (plan.get(index) instanceof Expand expand
                     && readsWholeLists(expand)
                     && Plans.containsNode(laterSteps, Filter.class::isInstance)) {

@@ -118,7 +118,8 @@ final class OrderRules {
     private boolean mayHaveOrder(PlanNode source) {
         return switch (source) {
             case Search search -> search.limit() == PlanNode.UNBOUNDED;
-            case PlanNode.EdgeScan _ -> !query.isMutating();
+            case PlanNode.EdgeScan scan ->
+                !query.isMutating() && scan.correlations().isEmpty();
             case Expand expand ->
                 !query.isMutating()
                         && LookupRules.readsWholeLists(expand)

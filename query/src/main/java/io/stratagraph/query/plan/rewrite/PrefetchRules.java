@@ -78,12 +78,15 @@ final class PrefetchRules {
     private static boolean isBatchedLookup(PlanNode node) {
         return (node instanceof ComputedMerge merge
                         && !Plans.containsNode(merge.search(), PrefetchRules::isCostlyToRepeat))
-                || (node instanceof Search search && !search.correlations().isEmpty());
+                || (node instanceof Search search && !search.correlations().isEmpty())
+                || (node instanceof PlanNode.EdgeScan scan
+                        && !scan.correlations().isEmpty());
     }
 
     /** No cache holds the result of a search, and a loop may end only because of a write. */
     private static boolean isCostlyToRepeat(PlanNode node) {
         return node instanceof Search
+                || node instanceof PlanNode.EdgeScan
                 || node instanceof OrderedRead
                 || node instanceof TermSearch
                 || node instanceof EdgeLookup

@@ -86,7 +86,7 @@ public final class PushdownRules {
             case Has has ->
                 plan.set(index, new Has(takeFilters(index + 1, has.filter(), true), has.keys(), has.testsExistence()));
             case Search search -> planSearch(search, index);
-            case EdgeScan scan -> planEdgeScan(scan, index);
+            case EdgeScan scan -> planEdgeScan(scan, index, hasSingleInput);
             case Lookup _ -> {
                 // An absent vertex has no edges, which saves the test for existence.
                 if (findNode(index + 1) instanceof Has has
@@ -124,16 +124,18 @@ public final class PushdownRules {
         long limit = mayRejectResults(next, filter.getTestedKeys().needsRecord(), true)
                 ? PlanNode.UNBOUNDED
                 : usage.findLimit(plan, next);
-        int end = next;
+        plan.set(index, new Search(filter, search.keys(), limit, findDisjunctions(filter, index), List.of()));
+    }
+
+    private List<Disjunction> findDisjunctions(ElementFilter filter, int searchIndex) {
+        int end = skipLabels(searchIndex + 1);
         while (isInRun(findNode(end))) {
             end++;
         }
-        List<Disjunction> disjunctions =
-                DisjunctionRules.findDisjunctions(filter, plan.subList(index + 1, end), findNode(end));
-        plan.set(index, new Search(filter, search.keys(), limit, disjunctions, List.of()));
+        return DisjunctionRules.findDisjunctions(filter, plan.subList(searchIndex + 1, end), findNode(end));
     }
 
-    private void planEdgeScan(EdgeScan scan, int index) {
+    private void planEdgeScan(EdgeScan scan, int index, boolean hasSingleInput) {
         ElementFilter filter = takeFilters(index + 1, scan.filter(), true);
         if (filter.ids() != null) {
             plan.set(index, new EdgeLookup(List.copyOf(filter.ids())));
@@ -154,7 +156,7 @@ public final class PushdownRules {
                 plan.set(index, Search.ALL.withFilter(has.filter()));
                 plan.addAll(
                         index + 1, List.of(createExpansion(List.of(end), List.of(), Output.EDGES), new Has(filter)));
-                rewriteNode(index, true);
+                rewriteNode(index, hasSingleInput);
                 return;
             }
         }
@@ -162,7 +164,13 @@ public final class PushdownRules {
             plan.add(index + 1, new Has(filter.getResidual()));
         }
         boolean isCounted = findNode(index + 1) instanceof Reduce reduce && reduce.reduction() == Reduction.COUNT;
-        plan.set(index, new EdgeScan(ElementFilter.ofPushdown(filter.labels(), filter.filters()), isCounted));
+        plan.set(
+                index,
+                new EdgeScan(
+                        ElementFilter.ofPushdown(filter.labels(), filter.filters()),
+                        isCounted,
+                        findDisjunctions(filter, index),
+                        List.of()));
     }
 
     private Expand planExpansion(Expand expand, int next, boolean hasSingleInput) {

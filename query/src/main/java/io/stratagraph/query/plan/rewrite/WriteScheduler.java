@@ -1,6 +1,8 @@
 package io.stratagraph.query.plan.rewrite;
 
 import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.model.query.Disjunction;
+import io.stratagraph.query.plan.ElementFilter;
 import io.stratagraph.query.plan.KeyDemand;
 import io.stratagraph.query.plan.PlanNode;
 import io.stratagraph.query.plan.PlanNode.AddEdge;
@@ -190,9 +192,9 @@ final class WriteScheduler {
                         || overlaps(has.filter().getTestedKeys(), changes);
             case Search search ->
                 changes.contains(VERTICES)
-                        || overlaps(search.filter().getTestedKeys(), changes)
-                        || search.correlations().stream().anyMatch(correlation -> changes.contains(correlation.key()))
-                        || (!search.disjunctions().isEmpty() && !changes.isEmpty());
+                        || testsAny(search.filter(), search.correlations(), search.disjunctions(), changes);
+            case PlanNode.EdgeScan scan ->
+                changes.contains(EDGES) || testsAny(scan.filter(), scan.correlations(), scan.disjunctions(), changes);
             case ReadProperties read -> overlaps(read.getDemand(), changes);
             case Expand expand -> {
                 AdjacencyQuery query = expand.getQuery();
@@ -211,6 +213,16 @@ final class WriteScheduler {
             case EdgeLookup _, TermSearch _ -> true;
             default -> false;
         };
+    }
+
+    private static boolean testsAny(
+            ElementFilter filter,
+            List<PlanNode.Correlation> correlations,
+            List<Disjunction> disjunctions,
+            Set<String> changes) {
+        return overlaps(filter.getTestedKeys(), changes)
+                || correlations.stream().anyMatch(correlation -> changes.contains(correlation.key()))
+                || (!disjunctions.isEmpty() && !changes.isEmpty());
     }
 
     private static boolean overlaps(KeyDemand demand, Set<String> changes) {

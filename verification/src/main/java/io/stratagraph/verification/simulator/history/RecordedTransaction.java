@@ -217,8 +217,9 @@ public final class RecordedTransaction {
     /** Searches by index or scan for the edges with {@code label} that pass {@code filters}. If no index gives {@code order}, the result is unordered. */
     public CompletableFuture<List<EdgeRecord>> findEdges(
             String label, List<PropertyFilter> filters, @Nullable PropertyOrder order, int limit) {
-        EdgeSearch ordered =
-                order == null ? null : transaction.getReader().planOrderedEdgeSearch(List.of(label), filters, order);
+        EdgeSearch ordered = order == null
+                ? null
+                : transaction.getReader().planOrderedEdgeSearch(List.of(label), filters, order, List.of());
         Comparator<EdgeRecord> comparator = Results.createOrder(
                 ordered == null ? null : order, (edge, key) -> edge.properties().get(key));
         return recordRead(reader -> ordered == null
