@@ -50,6 +50,9 @@ public final class IndexCluster {
     /** What the processes that start from now on support. */
     VersionRange featureVersions;
 
+    /** The cache of the processes that start from now on. It also bounds the pulls of an index node. */
+    long cacheBytes = 16 << 20;
+
     /** Messages that were taken off the network. */
     record HeldMessages(List<SimulatedMessage> messages, Cancellable interception) {
         void release() {
@@ -196,7 +199,7 @@ public final class IndexCluster {
                 new NodeInfo(node.getName(), role, node.getAddress(), node.getAddress(), ""),
                 metadataVoters,
                 shape,
-                16 << 20,
+                cacheBytes,
                 featureVersions);
     }
 }

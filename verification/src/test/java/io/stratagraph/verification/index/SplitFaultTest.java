@@ -228,6 +228,28 @@ class SplitFaultTest {
         assertThat(cluster.indexNodes).allMatch(node -> cluster.getCount(node, "rebuilds") == 0);
     }
 
+    /** A cache of 64 bytes limits a pull to one record. With a backoff after each, the backlog would take over 10 s. */
+    @Test
+    void indexReplicaDrainsTheBacklogOfARetiredSourceWithoutABackoff() {
+        startCluster();
+        cluster.runForSeconds(30);
+        cluster.indexNodes.forEach(SimulatedNode::kill);
+        List<Long> ids = splits.listVertexIds(SOURCE, 200);
+        ids.forEach(id -> front.set(id, -1L));
+        splits.splitPartition(SOURCE);
+
+        cluster.cacheBytes = 64;
+        cluster.indexNodes.forEach(cluster::startIndexNode);
+        cluster.runForSeconds(3);
+
+        assertThat(cluster.indexNodes).allSatisfy(node -> {
+            assertThat(cluster.getIndexProcess(node).isReady()).isTrue();
+            assertThat(cluster.getCount(node, "pulls")).isGreaterThan(ids.size());
+            assertThat(cluster.getCount(node, "rebuilds")).isZero();
+        });
+        assertThat(front.find(-1L)).containsExactlyInAnyOrderElementsOf(ids);
+    }
+
     @Test
     void indexThatIsAddedAfterTheSplitIsNotBuiltFromTheSource() {
         startCluster();
