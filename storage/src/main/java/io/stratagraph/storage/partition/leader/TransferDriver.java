@@ -40,17 +40,12 @@ import org.slf4j.LoggerFactory;
  */
 final class TransferDriver {
     private static final Logger LOG = LoggerFactory.getLogger(TransferDriver.class);
-    private static final int PAGE_ENTRY_COUNT = 4096;
+    private static final int PAGE_ENTRY_COUNT = 2048;
 
     /** The copy reads no further page while this much waits for one target, or its share of the limit for all. */
     private static final long MAX_TARGET_BACKLOG_BYTES = 64 << 10;
 
     private static final long MAX_BACKLOG_BYTES = 2 << 20;
-
-    /** The delay after a page, as a multiple of its duration. It leaves the nodes time for requests, and grows with their load. */
-    private static final int PAGE_DELAY_FACTOR = 2;
-
-    private static final long MAX_PAGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** About what one call replays, and so what writes wait for. */
     private static final int MAX_FROZEN_REPLAY_COUNT = 1024;
@@ -78,6 +73,7 @@ final class TransferDriver {
     private final List<SlotTable.Entry> targets;
     private final Schema schema;
     private final long epoch;
+    private final CopyPacer pacer;
 
     /** By first slot. */
     private final NavigableMap<Integer, TargetChannel> channels = new TreeMap<>();
@@ -85,6 +81,10 @@ final class TransferDriver {
     private long snapshotTimestamp;
     private long snapshotNanos;
     private long copiedCount;
+
+    /** The commits that remained at the last pause of the replay. */
+    private long pausedReplayCount = Long.MAX_VALUE;
+
     private int freezeCount;
     private long freezeNanos;
     private String progress = "starting";
@@ -97,6 +97,7 @@ final class TransferDriver {
         this.targets = targets;
         this.schema = state.getSchema();
         this.epoch = state.getEpochState().getEpoch();
+        this.pacer = new CopyPacer(loop);
     }
 
     List<Integer> listTargetIds() {
@@ -171,9 +172,7 @@ final class TransferDriver {
                             .removeIf(mutation -> mutation instanceof Mutation.PutClaim claim
                                     && schema.hasDroppedIndex(claim.key().getIndexId()));
                     routeMutations(Version.getLastAt(snapshotTimestamp), page.mutations(), page.byteCount());
-                    long delayNanos =
-                            Math.min(PAGE_DELAY_FACTOR * (loop.getNanos() - pageStartNanos), MAX_PAGE_DELAY_NANOS);
-                    return loop.delay(delayNanos).thenCompose(_ -> copyPages(reader));
+                    return pacer.pauseAfterPage(pageStartNanos).thenCompose(_ -> copyPages(reader));
                 }));
     }
 
@@ -207,13 +206,14 @@ final class TransferDriver {
 
     /** A copy that only a majority has could be lost with data that every replica of the source has long had, so all replicas must keep up. */
     private CompletableFuture<Void> catchUp(CommitReplay replay, long startNanos) {
+        long pageStartNanos = loop.getNanos();
         return replayPage(replay)
                 .thenCompose(_ -> Futures.collectAll(channels.values().stream()
                         .map(channel -> channel.sendBatches(WorkClass.BACKGROUND, TARGET_TIMEOUT_NANOS))
                         .toList()))
                 .thenCompose(responses -> {
                     if (replay.getRemainingCount() > MAX_FROZEN_REPLAY_COUNT) {
-                        return catchUp(replay, loop.getNanos());
+                        return pauseReplay(replay, pageStartNanos).thenCompose(_ -> catchUp(replay, loop.getNanos()));
                     }
                     long waitNanos = loop.getNanos() - startNanos;
                     boolean isReplicated = responses.stream().allMatch(ImportResponse::isReplicated);
@@ -228,6 +228,15 @@ final class TransferDriver {
                             ? CompletableFuture.completedFuture(null)
                             : loop.delay(REPLAY_POLL_NANOS).thenCompose(_ -> catchUp(replay, startNanos));
                 });
+    }
+
+    /** The replay must outpace the writes, so it pauses only after it has gained on them. */
+    private CompletableFuture<Void> pauseReplay(CommitReplay replay, long pageStartNanos) {
+        if (replay.getRemainingCount() > pausedReplayCount - MAX_FROZEN_REPLAY_COUNT) {
+            return CompletableFuture.completedFuture(null);
+        }
+        pausedReplayCount = replay.getRemainingCount();
+        return pacer.pauseAfterPage(pageStartNanos);
     }
 
     /** The source is frozen and has no prepared transaction, so its feed log is complete. */
