@@ -29,6 +29,9 @@ final class SlowNodeDetector {
     private static final int QUEUE_MEDIAN_MULTIPLE = 4;
     private static final int FEW_REQUESTS_PERCENT = 75;
 
+    /** During a split, a node with this multiple of the median's requests has a share of the load that the splits have yet to divide. */
+    private static final int UNDIVIDED_LOAD_MEDIAN_MULTIPLE = 2;
+
     /** Longer than the effect of one pause on the probes. */
     private static final int DETECTION_TICKS = 16;
 
@@ -51,6 +54,11 @@ final class SlowNodeDetector {
                     || syncMillis > limit.syncMillis
                     || (queueMillis > limit.queueMillis && requestRate < limit.requestRate);
         }
+
+        /** Returns this sample with the round trip that the node's own queue does not explain. */
+        Sample subtractQueueDelay() {
+            return new Sample(Math.max(0, roundTripMillis - queueMillis), syncMillis, queueMillis, requestRate);
+        }
     }
 
     private static final class NodeState {
@@ -71,11 +79,13 @@ final class SlowNodeDetector {
     /** Advances by one tick and returns the slow nodes. {@code samples} has the storage nodes that are up. */
     List<String> updateSlowNodes(ClusterMap map, Map<String, Sample> samples) {
         tickCount++;
+        long medianRequestRate = computeMedian(samples, Sample::requestRate);
+        boolean hasTransfer = SplitRules.hasTransfer(map);
         Sample limit = new Sample(
                 ROUND_TRIP_MARGIN_MILLIS + ROUND_TRIP_MEDIAN_MULTIPLE * computeMedian(samples, Sample::roundTripMillis),
                 SYNC_MARGIN_MILLIS + SYNC_MEDIAN_MULTIPLE * computeMedian(samples, Sample::syncMillis),
                 QUEUE_MARGIN_MILLIS + QUEUE_MEDIAN_MULTIPLE * computeMedian(samples, Sample::queueMillis),
-                computeMedian(samples, Sample::requestRate) * FEW_REQUESTS_PERCENT / 100);
+                medianRequestRate * FEW_REQUESTS_PERCENT / 100);
         List<String> names =
                 map.getNodes(NodeRole.STORAGE).stream().map(NodeInfo::name).toList();
         List<String> slowNames = new ArrayList<>(map.slowNodes());
@@ -85,6 +95,10 @@ final class SlowNodeDetector {
             Sample sample = samples.get(name);
             if (sample == null) {
                 continue;
+            }
+            if (hasTransfer && sample.requestRate > UNDIVIDED_LOAD_MEDIAN_MULTIPLE * medianRequestRate) {
+                // The median node is new and nearly idle. A mark would cancel the split that relieves this one.
+                sample = sample.subtractQueueDelay();
             }
             NodeState state = states.computeIfAbsent(name, _ -> new NodeState());
             if (state.slowTicks == 0) {

@@ -63,6 +63,28 @@ class SlowNodeDetectorTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"true, 29, 3700, false", "false, 29, 3700, true", "true, 0, 3700, true", "true, 29, 100, true"})
+    void ignoresTheQueueOfABusyNodeInItsRoundTripDuringASplit(
+            boolean isSplitting, long queueMillis, long requestRate, boolean isSlow) {
+        placePartitionOnThreeOfFiveNodes();
+        if (isSplitting) {
+            map = SplitRules.beginSplit(
+                    map,
+                    0,
+                    new SplitPlanner(map, names)
+                            .placeTargets(0, map.slots().getRange(0).divideEvenly(2), false));
+        }
+        Map<String, SlowNodeDetector.Sample> samples = new HashMap<>();
+        names.forEach(name -> samples.put(name, new SlowNodeDetector.Sample(5, 0, 0, 100)));
+        samples.put("a", new SlowNodeDetector.Sample(41, 0, queueMillis, requestRate));
+        for (int tick = 0; tick < 40; tick++) {
+            map = map.withSlowNodes(detector.updateSlowNodes(map, samples));
+        }
+
+        assertThat(map.slowNodes().contains("a")).isEqualTo(isSlow);
+    }
+
+    @ParameterizedTest
     @CsvSource({"b, b, false", "a, b, true", "e, e, true"})
     void ignoresDelayThatFollowsAPartition(String firstName, String secondName, boolean isSlow) {
         placePartitionOnThreeOfFiveNodes();
