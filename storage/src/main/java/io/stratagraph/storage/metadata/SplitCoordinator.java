@@ -8,6 +8,7 @@ import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterStatus;
 import io.stratagraph.protocol.cluster.ClusterStatus.NodeReport;
 import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.cluster.NodeStatus;
 import io.stratagraph.protocol.split.SplitMethods;
@@ -302,7 +303,12 @@ public final class SplitCoordinator implements AutoCloseable {
         Optional<Integer> due = (wide.isEmpty() ? usage.listLargePartitions(map, policy.maxPartitionBytes()) : wide)
                 .stream().filter(planner::hasIdleSourceNodes).findFirst();
         String obstacle = findObstacle(status);
-        leader.getPlacement().setSplitDue(!wide.isEmpty() && obstacle == null && cancellationCount == 0 && !isBlocked);
+        boolean canSplit = obstacle == null && cancellationCount == 0 && !isBlocked;
+        // The placement ticks more often, and would move a replica to a new node before this method has seen that node.
+        leader.getPlacement()
+                .setSplitDueTest(later -> canSplit
+                        && (!wide.isEmpty()
+                                || later.nodes().size() > map.nodes().size()));
         if (due.isEmpty()) {
             notice = null;
             isBlocked = false;
@@ -337,6 +343,39 @@ public final class SplitCoordinator implements AutoCloseable {
             return;
         }
         isAttemptRunning = true;
+        probeNewNodes(status, targets).whenComplete((_, error) -> {
+            if (error == null) {
+                beginAutomaticSplit(leader, map, source, targets);
+            } else {
+                isAttemptRunning = false;
+                notice = describePostponement(source, "a storage node is warming up");
+            }
+        });
+    }
+
+    /**
+     * Fails unless each node of {@code targets} that has no partition yet accepts a leadership. Such a node may be ready while its warm-up still
+     * takes its processors. The other nodes are not asked, since an overloaded one refuses too.
+     */
+    @SuppressWarnings("NullAway") // null is the only value of Void.
+    private CompletableFuture<?> probeNewNodes(ClusterStatus status, List<Target> targets) {
+        return Futures.collectAll(listMembers(status)
+                .filter(report -> targets.stream()
+                        .anyMatch(target ->
+                                target.replicas().contains(report.node().name())))
+                .filter(report -> Stream.ofNullable(report.findStatus())
+                        .flatMap(node -> node.replicas().stream())
+                        .allMatch(replica -> replica.partition() == ClusterMap.METADATA_PARTITION))
+                .map(report -> runtime.getRpc()
+                        .call(
+                                report.node().address(),
+                                MetadataProtocol.PROBE_NEXT_LEADER,
+                                null,
+                                UsageProbe.CALL_TIMEOUT_NANOS))
+                .toList());
+    }
+
+    private void beginAutomaticSplit(MetadataLeader leader, ClusterMap map, int source, List<Target> targets) {
         Futures.callSafely(() -> beginSplit(leader, map, source, targets)).whenComplete((_, error) -> {
             isAttemptRunning = false;
             isBlocked = error != null;

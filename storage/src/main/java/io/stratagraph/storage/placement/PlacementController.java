@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,6 +70,7 @@ public final class PlacementController {
     private long trackedVersion;
     private long trackedVersionTick;
     private long tickCount;
+    private Predicate<ClusterMap> splitDueTest = _ -> false;
     private boolean isSplitDue;
 
     /** The health for which the map of {@code trackedVersion} needed no change. */
@@ -93,12 +95,9 @@ public final class PlacementController {
         }
     }
 
-    /** While {@code isDue}, replicas are not moved to even out their counts. */
-    public void setSplitDue(boolean isDue) {
-        if (isSplitDue != isDue) {
-            isSplitDue = isDue;
-            idleHealth = null;
-        }
+    /** Under a map that passes {@code test}, replicas are not moved to even out their counts. */
+    public void setSplitDueTest(Predicate<ClusterMap> test) {
+        splitDueTest = test;
     }
 
     /** Returns the status in the last heartbeat of {@code nodeName}, however old, or null. */
@@ -145,6 +144,10 @@ public final class PlacementController {
         }
         IntToDoubleFunction rates =
                 tickCount % LOAD_WINDOW_TICKS == 0 ? partition -> requestRates.getOrDefault(partition, 0.0) : null;
+        if (isSplitDue != splitDueTest.test(map)) {
+            isSplitDue = !isSplitDue;
+            idleHealth = null;
+        }
         if (rates == null && health.equals(idleHealth)) {
             return map;
         }

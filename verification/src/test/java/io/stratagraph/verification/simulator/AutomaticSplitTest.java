@@ -7,9 +7,13 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.protocol.admin.StatusReport;
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.protocol.cluster.PartitionPlacement;
 import io.stratagraph.protocol.storage.LabelCounts;
 import io.stratagraph.simulation.Simulation;
+import io.stratagraph.storage.StorageNode;
 import io.stratagraph.storage.placement.SplitPolicy;
 import io.stratagraph.verification.simulator.cluster.ClusterNode;
 import io.stratagraph.verification.simulator.cluster.FrontProcess;
@@ -18,60 +22,62 @@ import io.stratagraph.verification.simulator.cluster.SimulatedLayout;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A cluster of three storage nodes and two partitions splits without a request. */
+/** A cluster splits without a request. */
 class AutomaticSplitTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final int BATCH_SIZE = 50;
 
     private final Simulation simulation = new Simulation(1);
-    private final SimulatedCluster cluster = new SimulatedCluster(simulation, SimulatedLayout.SMALL);
-    private final FrontProcess front;
+    private SimulatedCluster cluster;
+    private FrontProcess front;
     private int vertexCount;
 
-    AutomaticSplitTest() {
-        cluster.waitUntilReady(TIMEOUT);
-        front = cluster.getReadyFronts().getFirst();
-        addVertices();
+    @Test
+    void splitsSourcesThatShareNodesInTurn() {
+        startCluster(SimulatedLayout.SMALL);
+
+        assertThat(growToTwelveNodes()).isEqualTo(1);
     }
 
     @Test
-    void growsToTwelveNodesThatLeadEquallyManyPartitions() {
-        IntStream.range(3, 12).forEach(_ -> cluster.addNode(NodeRole.STORAGE));
+    void splitsSourcesOnDisjointNodesConcurrently() {
+        startCluster(SimulatedLayout.SMALL.withShape(new ClusterShape(6, 2, 6, 3, 2)));
+
+        assertThat(growToTwelveNodes()).isEqualTo(2);
+    }
+
+    @Test
+    void neitherSplitsNorMovesAReplicaUntilANewNodeHasEndedItsWarmUp() {
+        startCluster(SimulatedLayout.SMALL.withShape(new ClusterShape(3, 2, 3, 3, 2)));
         setPolicy(SplitPolicy.AUTOMATIC);
+        simulation.runFor(Duration.ofSeconds(5));
+        List<PartitionPlacement> placements = front.view().getMap().partitions();
+        ClusterNode added = cluster.addNode(NodeRole.STORAGE);
+        added.setSplitPolicy(SplitPolicy.AUTOMATIC);
+        simulation.runUntil(() -> added.findStorage() != null);
+        StorageNode storage = Objects.requireNonNull(added.findStorage());
+        storage.setCompiling(true);
 
-        int maxIncomingCount = 0;
-        for (int second = 0; second < 130; second++) {
-            addVertices();
-            maxIncomingCount =
-                    Math.max(maxIncomingCount, getStatus().incomingPartitions().size());
-            simulation.runFor(Duration.ofSeconds(1));
-        }
+        simulation.runFor(Duration.ofSeconds(60));
 
-        StatusReport status = getStatus();
-        assertThat(status.attention()).isEmpty();
-        assertThat(front.view().getMap().slots().getEntries()).hasSize(24);
-        assertThat(maxIncomingCount)
-                .as("sources that share nodes are copied in turn")
-                .isEqualTo(12);
-        assertThat(status.partitions().stream()
-                        .collect(Collectors.groupingBy(StatusReport.Partition::leader, Collectors.counting()))
-                        .values())
-                .hasSize(12)
-                .containsOnly(2L);
-        assertThat(simulation
-                        .await(front.call(_ -> LabelCounts.fetchTotals(front.view(), front.getDeadlineNanos(TIMEOUT))))
-                        .vertexCounts())
-                .containsEntry("account", (long) vertexCount);
-        GraphChecker.requireNoDifference(cluster);
+        assertThat(getStatus().attention()).singleElement().asString().contains("a storage node is warming up");
+        assertThat(front.view().getMap().partitions()).isEqualTo(placements);
+
+        storage.setCompiling(false);
+        simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(getStatus().incomingPartitions()).isNotEmpty();
     }
 
     @Test
     void halvesALargePartitionOnceItsCopyHasDiskSpace() {
+        startCluster(SimulatedLayout.SMALL);
         setPolicy(SplitPolicy.AUTOMATIC);
         simulation.runFor(Duration.ofSeconds(50));
         int partitionCount = getStatus().partitions().size();
@@ -104,6 +110,49 @@ class AutomaticSplitTest {
 
         assertThat(getStatus().partitions()).hasSizeGreaterThan(partitionCount);
         assertThat(getStatus().attention()).isEmpty();
+    }
+
+    private void startCluster(SimulatedLayout layout) {
+        cluster = new SimulatedCluster(simulation, layout);
+        cluster.waitUntilReady(TIMEOUT);
+        front = cluster.getReadyFronts().getFirst();
+        addVertices();
+    }
+
+    /** Asserts that the nodes end with equally many leaderships and all writes. Returns the highest number of concurrent splits. */
+    private int growToTwelveNodes() {
+        setPolicy(SplitPolicy.AUTOMATIC);
+        simulation.runFor(Duration.ofSeconds(2));
+        IntStream.range(cluster.getNodes(NodeRole.STORAGE).size(), 12).forEach(_ -> cluster.addNode(NodeRole.STORAGE));
+        setPolicy(SplitPolicy.AUTOMATIC);
+
+        int maxSourceCount = 0;
+        for (int second = 0; second < 140; second++) {
+            addVertices();
+            ClusterMap map = front.view().getMap();
+            List<Integer> sources = map.slots().listServingPartitions().stream()
+                    .filter(map.slots()::isSplitting)
+                    .toList();
+            assertThat(sources.stream().flatMap(source -> map.listReplicas(source).stream()))
+                    .doesNotHaveDuplicates();
+            maxSourceCount = Math.max(maxSourceCount, sources.size());
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+
+        StatusReport status = getStatus();
+        assertThat(status.attention()).isEmpty();
+        assertThat(front.view().getMap().slots().getEntries()).hasSize(24);
+        assertThat(status.partitions().stream()
+                        .collect(Collectors.groupingBy(StatusReport.Partition::leader, Collectors.counting()))
+                        .values())
+                .hasSize(12)
+                .containsOnly(2L);
+        assertThat(simulation
+                        .await(front.call(_ -> LabelCounts.fetchTotals(front.view(), front.getDeadlineNanos(TIMEOUT))))
+                        .vertexCounts())
+                .containsEntry("account", (long) vertexCount);
+        GraphChecker.requireNoDifference(cluster);
+        return maxSourceCount;
     }
 
     private void setPolicy(SplitPolicy policy) {

@@ -72,6 +72,21 @@ public record SimulatedLayout(
                 });
     }
 
+    public SimulatedLayout withShape(ClusterShape newShape) {
+        return new SimulatedLayout(
+                frontCount,
+                newShape,
+                raftOptions,
+                partitionOptions,
+                rebuildDelay,
+                cacheBytes,
+                loopConditions,
+                forwardsIntents,
+                zoneCount,
+                readPolicy,
+                frontCache);
+    }
+
     /** Returns this layout with a cache in each front server. */
     public SimulatedLayout withFrontCache(CacheOptions options) {
         return new SimulatedLayout(
