@@ -341,8 +341,8 @@ class TransactionSessionTest {
 
     @ParameterizedTest
     @CsvSource({
-        PYTHON + ", unreadable: .*RETRYABLE: .*, unreadable: .*RETRYABLE: .*",
-        "Python/3.11 aiohttp/3.13.2, unreadable: .*RETRYABLE: .*, unreadable: .*RETRYABLE: .*",
+        PYTHON + ", unmatched: RETRYABLE: .*, unreadable: .*RETRYABLE: .*",
+        "Python/3.11 aiohttp/3.13.2, unmatched: RETRYABLE: .*, unreadable: .*RETRYABLE: .*",
         "unidentified, RETRYABLE: .*, closed",
         "app Gremlin-Go.3.7.4 go1.26.3 linux.NotAvailable amd64, RETRYABLE: .*, OK",
         "Node.js/22, RETRYABLE: .*, OK"
@@ -359,6 +359,22 @@ class TransactionSessionTest {
         assertThat(probe.submit(sessionId, COMMIT)).matches(expectedForCommit);
         assertThat(probe.closeSession(sessionId)).matches(expected);
         assertThat(openProbe(1, userAgent).submit(sessionId, COMMIT)).matches(expectedForCommit);
+    }
+
+    /** After a read timeout, the synchronous driver sends its close and reads the commit's error as the response to it. */
+    @Test
+    void makesTheErrorOfPythonsCommitUnreadableOnceItsCloseHasArrived() throws Exception {
+        Object counter = g.addV().property("n", 0).id().next();
+        WebSocketProbe probe = openProbe(0, PYTHON);
+        assertThat(probe.submit(
+                        sessionId,
+                        g.V(counter).has("n", 0).property("n", 1).asAdmin().getBytecode()))
+                .isEqualTo(OK);
+        observer.V(counter).property("n", 2).iterate();
+
+        probe.sendWithClose(sessionId, COMMIT);
+
+        assertThat(probe.awaitOutcome()).matches("unreadable: .*(RETRYABLE|UNKNOWN_OUTCOME): .*");
     }
 
     @Test

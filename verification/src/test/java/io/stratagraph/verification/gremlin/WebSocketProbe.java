@@ -32,11 +32,13 @@ import io.stratagraph.runtime.NodeAddress;
 import java.io.IOException;
 import java.net.URI;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.apache.tinkerpop.gremlin.util.message.RequestMessage;
+import org.apache.tinkerpop.gremlin.util.message.ResponseMessage;
 import org.apache.tinkerpop.gremlin.util.message.ResponseStatus;
 import org.apache.tinkerpop.gremlin.util.message.ResponseStatusCode;
 import org.apache.tinkerpop.gremlin.util.ser.GraphBinaryMessageSerializerV1;
@@ -118,14 +120,16 @@ final class WebSocketProbe implements AutoCloseable {
                 SERIALIZER.serializeRequestAsBinary(request.create(), new UnpooledByteBufAllocator(false)));
     }
 
-    /** Returns {@link #OK}, {@link #PARTIAL}, the message of an error response, or "unreadable" and the reader's message. */
+    /** Returns {@link #OK}, {@link #PARTIAL}, the message of an error response, which follows "unmatched" if its id is zero, or "unreadable" and the reader's message. */
     static String describeResponse(ByteBuf message) {
         try {
-            ResponseStatus status = SERIALIZER.deserializeResponse(message).getStatus();
+            ResponseMessage response = SERIALIZER.deserializeResponse(message);
+            ResponseStatus status = response.getStatus();
             if (status.getCode() == ResponseStatusCode.PARTIAL_CONTENT) {
                 return PARTIAL;
             }
-            return status.getCode().isSuccess() ? OK : status.getMessage();
+            String prefix = new UUID(0, 0).equals(response.getRequestId()) ? "unmatched: " : "";
+            return status.getCode().isSuccess() ? OK : prefix + status.getMessage();
         } catch (IOException | IllegalArgumentException e) {
             return "unreadable: " + e.getMessage();
         }
@@ -143,6 +147,12 @@ final class WebSocketProbe implements AutoCloseable {
 
     void sendRequest(String sessionId, Object gremlin) throws IOException {
         sendMessage(encodeRequest(sessionId, gremlin));
+    }
+
+    /** Sends {@code gremlin} and the close of the session in one packet. */
+    void sendWithClose(String sessionId, Object gremlin) throws IOException {
+        channel.write(new BinaryWebSocketFrame(Unpooled.wrappedBuffer(encodeRequest(sessionId, gremlin))));
+        sendRequest(sessionId, null);
     }
 
     String awaitOutcome() throws InterruptedException {

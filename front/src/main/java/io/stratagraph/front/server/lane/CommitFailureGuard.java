@@ -10,8 +10,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Remembers that the last session request of a connection was a commit that failed. Confined to the connection's loop.
  *
- * <p>The Python driver's {@code tx.commit()} ignores the response to the commit, and any error response to the
- * {@code close} that it sends next. It raises an exception only if that response is unreadable or missing. After a read timeout, it takes the response to the commit for that one.
+ * <p>The synchronous Python driver's {@code tx.commit()} ignores the response to the commit, and any error response to the
+ * {@code close} that it sends next. It raises an exception only if that response is unreadable, missing or has an unknown id. After a
+ * read timeout, it takes the response to the commit for that one. The asynchronous driver has the same user agent, raises a {@code
+ * GremlinServerError} for an error with any id, and then sends no close.
+ *
+ * <p>So the error of a commit has an id of no request. If the close has already arrived, it is also unreadable, which makes the
+ * synchronous driver quote its message.
  */
 public final class CommitFailureGuard {
     /** The driver must have stopped reading when the connection closes, or its next write fails. */

@@ -22,6 +22,9 @@ public abstract class Responder {
     /** An HTTP response is encoded in pieces, because the collector handles a large array badly. */
     private static final int UNSTREAMED_PIECE_SIZE = 128;
 
+    /** The id of a response that belongs to no request. */
+    public static final UUID UNMATCHED_REQUEST_ID = new UUID(0, 0);
+
     private final WireFormat format;
     private final DriverProfile driver;
     private final UUID requestId;
@@ -130,11 +133,16 @@ public abstract class Responder {
         return encodeResponse(error.toResponse(requestId));
     }
 
+    /** Encodes {@code error} under an id of no request. */
+    public final ByteBuf encodeUnmatchedError(ClientError error) {
+        return encodeResponse(error.toResponse(UNMATCHED_REQUEST_ID));
+    }
+
     /** Encodes an {@link UnreadableValue} under an id of no request, so that no reader can take it for a success. */
     public final ByteBuf encodeUnreadable(ClientError error) {
         List<?> results = List.of(new UnreadableValue(error.message()));
-        return encodeResponse(
-                new WireResponse(new UUID(0, 0), error.status(), error.message(), Map.of(), results, false, driver));
+        return encodeResponse(new WireResponse(
+                UNMATCHED_REQUEST_ID, error.status(), error.message(), Map.of(), results, false, driver));
     }
 
     public final ByteBuf encodeStatus(ResponseStatusCode status) {

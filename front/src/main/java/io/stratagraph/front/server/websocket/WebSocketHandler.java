@@ -57,7 +57,6 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
      */
     private static final int MAX_FRAME_BYTES = 2 * QueryLimits.MAX_REQUEST_BYTES;
 
-    private static final UUID UNKNOWN_REQUEST_ID = new UUID(0, 0);
     private static final ClientError TRUNCATED = ClientError.of(
             StratagraphException.retryable(
                     "the request was too large to keep until its connection had authenticated; send it again, or send a small request first"));
@@ -71,6 +70,8 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
 
     /** Null unless the client is TinkerPop's Python driver. Other Python clients send concurrent requests. */
     private final @Nullable PythonResponseGate responseGate;
+
+    private @Nullable UUID lastRequestId;
 
     /** Whether a part of the next frame was read, first at {@code incompleteSinceNanos}. */
     private boolean hasIncompleteInput;
@@ -177,7 +178,11 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
         boolean isSaslResponse = header.operation().equals(Tokens.OPS_AUTHENTICATION);
         long requestNumber = isSaslResponse ? UNGATED : startRequest();
         Responder responder = new FrameResponder(
-                format, Objects.requireNonNullElse(header.id(), UNKNOWN_REQUEST_ID), false, text, requestNumber);
+                format,
+                Objects.requireNonNullElse(header.id(), Responder.UNMATCHED_REQUEST_ID),
+                false,
+                text,
+                requestNumber);
         if (isSaslResponse) {
             gate.verifyResponse(header.saslResponse(), responder);
             return;
@@ -219,7 +224,7 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
 
     private void refuseMessage(
             WireFormat format, ByteBuf message, boolean text, long requestNumber, ClientError error) {
-        UUID requestId = Objects.requireNonNullElse(format.decodeHeader(message).id(), UNKNOWN_REQUEST_ID);
+        UUID requestId = Objects.requireNonNullElse(format.decodeHeader(message).id(), Responder.UNMATCHED_REQUEST_ID);
         connection
                 .getLane()
                 .dispatcher()
@@ -246,7 +251,8 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
                 request.isOperation(GraphOp.TX_COMMIT) || request.operation().equals(Tokens.OPS_CLOSE);
         FrameResponder responder =
                 new FrameResponder(format, request.id(), bytecode, text, bypassesGate ? UNGATED : requestNumber);
-        responder.sendsUnreadableError = driver.ignoresCommitResponse() && request.isOperation(GraphOp.TX_COMMIT);
+        responder.isGuardedCommit = driver.ignoresCommitResponse() && request.isOperation(GraphOp.TX_COMMIT);
+        lastRequestId = request.id();
         Login login = Objects.requireNonNull(gate.getLogin());
         if (!login.isValid()) {
             // The Java driver cannot respond to a second challenge, but it authenticates again on a new connection.
@@ -294,7 +300,7 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
         private final long requestNumber;
 
         /** Set for a commit of the Python driver; see {@code CommitFailureGuard}. */
-        private boolean sendsUnreadableError;
+        private boolean isGuardedCommit;
 
         FrameResponder(WireFormat format, UUID requestId, boolean asTraversers, boolean text, long requestNumber) {
             super(format, driver, requestId, asTraversers);
@@ -330,9 +336,11 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
         @Override
         public void sendError(ClientError error) {
             endResponse(
-                    sendsUnreadableError ? encodeUnreadable(error) : encodeError(error),
-                    error.status(),
-                    error.message());
+                    isGuardedCommit ? encodeCommitError(error) : encodeError(error), error.status(), error.message());
+        }
+
+        private ByteBuf encodeCommitError(ClientError error) {
+            return getRequestId().equals(lastRequestId) ? encodeUnmatchedError(error) : encodeUnreadable(error);
         }
 
         /** {@code status} and {@code statusText} are what remains of {@code message} without its results. */
