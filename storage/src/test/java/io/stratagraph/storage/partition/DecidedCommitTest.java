@@ -11,9 +11,7 @@ import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.protocol.transaction.TransactionKey;
 import io.stratagraph.protocol.transaction.TransactionMethods.ResolveRequest;
-import io.stratagraph.simulation.SimulatedMessage;
 import io.stratagraph.simulation.SimulatedNode;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,7 +34,7 @@ class DecidedCommitTest {
         TransactionKey key = prepareWrite(setValue(vertex, 11));
         long earlierTimestamp = client.getTimestamp();
         long commitTimestamp = client.getTimestamp();
-        holdRaftMessages();
+        cluster.holdRaftMessages(leader, cluster.nodes);
         Map<Integer, ReadResult> earlierResults = startRead(readsLeader, earlierTimestamp);
         Map<Integer, ReadResult> results = startRead(readsLeader, commitTimestamp);
         assertThat(earlierResults).isEmpty();
@@ -56,7 +54,7 @@ class DecidedCommitTest {
         TransactionKey firstKey = prepareWrite(setValue(vertex, 11));
         TransactionKey secondKey = prepareWrite(setValue(vertex, 12));
         TransactionKey thirdKey = prepareWrite(setValue(vertex, 13));
-        holdRaftMessages();
+        cluster.holdRaftMessages(leader, cluster.nodes);
 
         resolveWrite(firstKey, client.getTimestamp());
         resolveWrite(thirdKey, client.getTimestamp());
@@ -81,7 +79,7 @@ class DecidedCommitTest {
     private void assertReadWaitsForApply(boolean readsLeader, Mutation mutation, boolean commits, Long expectedValue) {
         TransactionKey key = prepareWrite(mutation);
         long timestamp = client.getTimestamp();
-        StorageCluster.HeldMessages entries = holdRaftMessages();
+        StorageCluster.HeldMessages entries = cluster.holdRaftMessages(leader, cluster.nodes);
         Map<Integer, ReadResult> results = startRead(readsLeader, timestamp);
 
         resolveWrite(key, commits ? timestamp : ResolveRequest.ABORTED);
@@ -112,16 +110,5 @@ class DecidedCommitTest {
         Map<Integer, ReadResult> results = client.startBatch(target, READ_VERTEX, readTimestamp, vertex);
         cluster.runForMillis(20);
         return results;
-    }
-
-    private StorageCluster.HeldMessages holdRaftMessages() {
-        List<SimulatedMessage> messages = new ArrayList<>();
-        return new StorageCluster.HeldMessages(
-                messages,
-                cluster.simulation
-                        .getNetwork()
-                        .addInterceptor(message -> message.getMethod().name().startsWith("raft.")
-                                && message.getSource().equals(leader)
-                                && messages.add(message)));
     }
 }

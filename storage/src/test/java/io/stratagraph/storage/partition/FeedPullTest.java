@@ -178,13 +178,7 @@ class FeedPullTest {
         SimulatedNode wiped = cluster.getOtherNodes(cluster.getLeader(0)).getFirst();
         wiped.kill();
         commitValues(0, 900);
-        wiped.wipeDisk();
-        cluster.start(wiped);
-        cluster.waitUntilReady();
-        cluster.nodes.forEach(SimulatedNode::crash);
-        cluster.nodes.forEach(cluster::start);
-        cluster.waitUntilReady();
-        cluster.moveLeader(0, wiped);
+        cluster.rebuildAsLeader(0, wiped);
         commitValues(900, 910);
 
         assertThat(client.getEpoch()).isNotEqualTo(start.epoch());

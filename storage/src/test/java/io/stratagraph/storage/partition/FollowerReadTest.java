@@ -10,10 +10,8 @@ import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.protocol.transaction.CommitResult;
 import io.stratagraph.runtime.Cancellable;
-import io.stratagraph.simulation.SimulatedMessage;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.storage.partition.read.ReadBarrier;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -34,14 +32,14 @@ class FollowerReadTest {
     void servesTheLatestWriteWithoutAFurtherRaftMessage() {
         client.read(vertex);
         client.commit(setValue(vertex, 11));
-        holdRaftMessages(List.of(follower));
+        cluster.holdRaftMessages(leader, List.of(follower));
 
         assertThat(extractValue(readFollower(client.getTimestamp()).get(0))).isEqualTo(11L);
     }
 
     @Test
     void waitsUntilItHasAppliedTheLeadersIndex() {
-        StorageCluster.HeldMessages entries = holdRaftMessages(List.of(follower));
+        StorageCluster.HeldMessages entries = cluster.holdRaftMessages(leader, List.of(follower));
         client.commit(setValue(vertex, 11));
 
         Map<Integer, ReadResult> results = readFollower(client.getTimestamp());
@@ -55,8 +53,8 @@ class FollowerReadTest {
     void waitsForAnUnreplicatedWriteThatALaterBarrierOmits() {
         client.read(vertex);
         long startTimestamp = client.getTimestamp();
-        StorageCluster.HeldMessages ownEntries = holdRaftMessages(List.of(follower));
-        StorageCluster.HeldMessages otherEntries = holdRaftMessages(cluster.nodes);
+        StorageCluster.HeldMessages ownEntries = cluster.holdRaftMessages(leader, List.of(follower));
+        StorageCluster.HeldMessages otherEntries = cluster.holdRaftMessages(leader, cluster.nodes);
         CompletableFuture<CommitResult> commit = client.startCommit(startTimestamp, List.of(), setValue(vertex, 11));
         cluster.runForMillis(20);
         long readTimestamp = client.getTimestamp();
@@ -107,7 +105,7 @@ class FollowerReadTest {
     void servesNoReadAboveTheLeadersLease() {
         client.read(vertex);
         cluster.runForMillis(3000);
-        holdRaftMessages(cluster.nodes);
+        cluster.holdRaftMessages(leader, cluster.nodes);
 
         Map<Integer, ReadResult> results = readFollower(client.getTimestamp());
         cluster.simulation.runUntil(() -> !results.isEmpty());
@@ -141,18 +139,6 @@ class FollowerReadTest {
         cut.cancel();
         cluster.runForMillis(200);
         assertThat(awaitValue(readFollower(client.getTimestamp()))).isEqualTo(10L);
-    }
-
-    private StorageCluster.HeldMessages holdRaftMessages(List<SimulatedNode> targets) {
-        List<SimulatedMessage> messages = new ArrayList<>();
-        return new StorageCluster.HeldMessages(
-                messages,
-                cluster.simulation
-                        .getNetwork()
-                        .addInterceptor(message -> message.getMethod().name().startsWith("raft.")
-                                && message.getSource().equals(leader)
-                                && targets.contains(message.getTarget())
-                                && messages.add(message)));
     }
 
     private Map<Integer, ReadResult> readFollower(long readTimestamp) {

@@ -169,13 +169,7 @@ class IntentPullTest {
             client.commit(setValue(vertex, 100 + i));
         }
         List<IntentRecord> expected = pullIntents(0, 0).records();
-        wiped.wipeDisk();
-        cluster.start(wiped);
-        cluster.waitUntilReady();
-        cluster.nodes.forEach(SimulatedNode::crash);
-        cluster.nodes.forEach(cluster::start);
-        cluster.waitUntilReady();
-        cluster.moveLeader(0, wiped);
+        cluster.rebuildAsLeader(0, wiped);
         client.getTimestamp();
 
         assertThat(expected).hasSize(1_801);

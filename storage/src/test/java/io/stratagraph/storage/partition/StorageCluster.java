@@ -177,12 +177,31 @@ final class StorageCluster {
     }
 
     HeldMessages hold(RpcMethod<?, ?> method, Predicate<SimulatedMessage> filter) {
+        return holdMessages(message -> message.getMethod().id() == method.id() && filter.test(message));
+    }
+
+    HeldMessages holdRaftMessages(SimulatedNode source, List<SimulatedNode> targets) {
+        return holdMessages(message -> message.getMethod().name().startsWith("raft.")
+                && message.getSource().equals(source)
+                && targets.contains(message.getTarget()));
+    }
+
+    private HeldMessages holdMessages(Predicate<SimulatedMessage> filter) {
         List<SimulatedMessage> messages = new ArrayList<>();
-        Cancellable interception = simulation
-                .getNetwork()
-                .addInterceptor(message ->
-                        message.getMethod().id() == method.id() && filter.test(message) && messages.add(message));
-        return new HeldMessages(messages, interception);
+        return new HeldMessages(
+                messages,
+                simulation.getNetwork().addInterceptor(message -> filter.test(message) && messages.add(message)));
+    }
+
+    /** Refills the killed {@code node} from a snapshot, cuts the power of all nodes, and makes it the leader of {@code partition}. */
+    void rebuildAsLeader(int partition, SimulatedNode node) {
+        node.wipeDisk();
+        start(node);
+        waitUntilReady();
+        nodes.forEach(SimulatedNode::crash);
+        nodes.forEach(this::start);
+        waitUntilReady();
+        moveLeader(partition, node);
     }
 
     <T> T await(CompletableFuture<T> future) {

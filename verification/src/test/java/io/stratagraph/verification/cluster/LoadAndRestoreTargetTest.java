@@ -20,6 +20,7 @@ import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
@@ -315,19 +316,12 @@ class LoadAndRestoreTargetTest {
 
     @Test
     void uninterruptedRestoreFailsIfAClientHasAddedAVertex() throws IOException {
-        CommandResult result = AdminProxy.runCommand(
-                target.getEndpoint(0),
-                "",
-                (path, body) -> {
-                    if (path.endsWith(RestoreBatch.BEGIN_OPERATION)) {
-                        target.runSuccessfully("query", "g.mergeV([(T.id): 'client'])");
-                    }
-                    return body;
-                },
-                "backup",
-                "restore",
-                "--allow-drop",
-                backup);
+        CommandResult result = restoreThroughProxy(backup, "", (path, body) -> {
+            if (path.endsWith(RestoreBatch.BEGIN_OPERATION)) {
+                target.runSuccessfully("query", "g.mergeV([(T.id): 'client'])");
+            }
+            return body;
+        });
 
         assertThat(result.exitStatus()).isOne();
         assertThat(result.errorOutput()).contains("The cluster has vertexCount=3");
@@ -348,24 +342,14 @@ class LoadAndRestoreTargetTest {
             throws IOException {
         AtomicBoolean hasWritten = new AtomicBoolean();
 
-        CommandResult result = AdminProxy.runCommand(
-                target.getEndpoint(0),
-                "",
-                (path, body) -> {
-                    if (path.endsWith(RestoreBatch.LOAD_OPERATION)
-                            && target.runSuccessfully("query", EDGE_QUERY)
-                                            .lines()
-                                            .count()
-                                    == 5
-                            && !hasWritten.getAndSet(true)) {
-                        target.runSuccessfully("query", script);
-                    }
-                    return body;
-                },
-                "backup",
-                "restore",
-                "--allow-drop",
-                backup);
+        CommandResult result = restoreThroughProxy(backup, "", (path, body) -> {
+            if (path.endsWith(RestoreBatch.LOAD_OPERATION)
+                    && target.runSuccessfully("query", EDGE_QUERY).lines().count() == 5
+                    && !hasWritten.getAndSet(true)) {
+                target.runSuccessfully("query", script);
+            }
+            return body;
+        });
 
         assertThat(result.exitStatus()).isOne();
         assertThat(result.errorOutput()).contains(expectedReason);
@@ -414,24 +398,16 @@ class LoadAndRestoreTargetTest {
     void resentBatchKeepsAnEdgeThatAClientChanged() throws IOException {
         AtomicBoolean isResponseLost = new AtomicBoolean();
 
-        CommandResult result = AdminProxy.runCommand(
-                target.getEndpoint(0),
-                "",
-                (path, body) -> {
-                    if (path.endsWith(RestoreBatch.LOAD_OPERATION)
-                            && !target.runSuccessfully("query", EDGE_QUERY).isBlank()
-                            && !isResponseLost.getAndSet(true)) {
-                        target.runSuccessfully(
-                                "query",
-                                "g.E().has('n', within(1, 5)).drop().iterate(); g.E().has('n', 3).property('n', 9)");
-                        throw new IllegalStateException("Closes the connection without a response");
-                    }
-                    return body;
-                },
-                "backup",
-                "restore",
-                "--allow-drop",
-                backup);
+        CommandResult result = restoreThroughProxy(backup, "", (path, body) -> {
+            if (path.endsWith(RestoreBatch.LOAD_OPERATION)
+                    && !target.runSuccessfully("query", EDGE_QUERY).isBlank()
+                    && !isResponseLost.getAndSet(true)) {
+                target.runSuccessfully(
+                        "query", "g.E().has('n', within(1, 5)).drop().iterate(); g.E().has('n', 3).property('n', 9)");
+                throw new IllegalStateException("Closes the connection without a response");
+            }
+            return body;
+        });
 
         assertThat(target.runSuccessfully("query", "g.V('a').outE().values('n')")
                         .lines())
@@ -442,15 +418,15 @@ class LoadAndRestoreTargetTest {
         assertThat(result.errorOutput()).contains("has written the edge");
     }
 
+    private static CommandResult restoreThroughProxy(
+            String path, String withheldOperation, BiFunction<String, byte[], byte[]> responseEditor)
+            throws IOException {
+        return AdminProxy.runCommand(
+                target.getEndpoint(0), withheldOperation, responseEditor, "backup", "restore", "--allow-drop", path);
+    }
+
     private static void interruptRestore(String path) throws IOException {
-        CommandResult result = AdminProxy.runCommand(
-                target.getEndpoint(0),
-                RestoreBatch.END_OPERATION,
-                (_, body) -> body,
-                "backup",
-                "restore",
-                "--allow-drop",
-                path);
+        CommandResult result = restoreThroughProxy(path, RestoreBatch.END_OPERATION, (_, body) -> body);
         assertThat(result.errorOutput()).contains("status=500");
     }
 

@@ -205,22 +205,7 @@ class RequestTemplateTest {
     @ParameterizedTest
     @MethodSource("getGeneratorIndexes")
     void bindsWhatTheCompilerBuildsFromRandomBytecode(int generatorIndex) throws Exception {
-        GraphTraversalSource g = AnonymousTraversalSource.traversal().with(EmptyGraph.instance());
-        int seedCount = Integer.getInteger("templates.seedCount", 60);
-        for (int seed = 0; seed < seedCount; seed++) {
-            Bytecode bytecode = GENERATORS
-                    .get(generatorIndex)
-                    .apply(new RandomData(Slots.hash(seed), false), g)
-                    .asAdmin()
-                    .getBytecode();
-            byte[] message = encodeRequest(Tokens.OPS_BYTECODE, Map.of(Tokens.ARGS_GREMLIN, bytecode));
-            DriverProfile driver = DRIVERS.get(seed / SEEDS_PER_CACHE % DRIVERS.size());
-            // A few earlier templates stay, so that the trie has branches.
-            templates = seed % SEEDS_PER_CACHE == 0 ? new RequestTemplates(TIMEOUT_MILLIS) : templates;
-            trainTemplate(message, driver, SEEDS_PER_CACHE * MAX_TRAINING_COUNT);
-            compareMutants(message, driver, new Random(seed));
-        }
-        assertThat(boundMutantCount).isPositive();
+        compareRandomBytecode(generatorIndex, 60, this::compareMutants);
     }
 
     @ParameterizedTest
@@ -258,20 +243,7 @@ class RequestTemplateTest {
     @MethodSource("getGeneratorIndexes")
     void bindsWhatTheCompilerBuildsFromRandomGraphSon(int generatorIndex) throws Exception {
         format = GraphSonFormat.TYPED;
-        GraphTraversalSource g = AnonymousTraversalSource.traversal().with(EmptyGraph.instance());
-        for (int seed = 0; seed < Integer.getInteger("templates.seedCount", 30); seed++) {
-            Bytecode bytecode = GENERATORS
-                    .get(generatorIndex)
-                    .apply(new RandomData(Slots.hash(seed), false), g)
-                    .asAdmin()
-                    .getBytecode();
-            byte[] message = encodeRequest(Tokens.OPS_BYTECODE, Map.of(Tokens.ARGS_GREMLIN, bytecode));
-            DriverProfile driver = DRIVERS.get(seed / SEEDS_PER_CACHE % DRIVERS.size());
-            templates = seed % SEEDS_PER_CACHE == 0 ? new RequestTemplates(TIMEOUT_MILLIS) : templates;
-            trainTemplate(message, driver, SEEDS_PER_CACHE * MAX_TRAINING_COUNT);
-            compareTextMutants(message, driver, new Random(seed));
-        }
-        assertThat(boundMutantCount).isPositive();
+        compareRandomBytecode(generatorIndex, 30, this::compareTextMutants);
     }
 
     @ParameterizedTest
@@ -367,6 +339,30 @@ class RequestTemplateTest {
 
     private boolean trainTemplate(byte[] message, DriverProfile driver, int maxCount) {
         return IntStream.range(0, maxCount).anyMatch(_ -> compareMessage(message, driver));
+    }
+
+    private interface MutantComparison {
+        void compareMutants(byte[] message, DriverProfile driver, Random random) throws IOException;
+    }
+
+    private void compareRandomBytecode(int generatorIndex, int defaultSeedCount, MutantComparison comparison)
+            throws Exception {
+        GraphTraversalSource g = AnonymousTraversalSource.traversal().with(EmptyGraph.instance());
+        int seedCount = Integer.getInteger("templates.seedCount", defaultSeedCount);
+        for (int seed = 0; seed < seedCount; seed++) {
+            Bytecode bytecode = GENERATORS
+                    .get(generatorIndex)
+                    .apply(new RandomData(Slots.hash(seed), false), g)
+                    .asAdmin()
+                    .getBytecode();
+            byte[] message = encodeRequest(Tokens.OPS_BYTECODE, Map.of(Tokens.ARGS_GREMLIN, bytecode));
+            DriverProfile driver = DRIVERS.get(seed / SEEDS_PER_CACHE % DRIVERS.size());
+            // A few earlier templates stay, so that the trie has branches.
+            templates = seed % SEEDS_PER_CACHE == 0 ? new RequestTemplates(TIMEOUT_MILLIS) : templates;
+            trainTemplate(message, driver, SEEDS_PER_CACHE * MAX_TRAINING_COUNT);
+            comparison.compareMutants(message, driver, new Random(seed));
+        }
+        assertThat(boundMutantCount).isPositive();
     }
 
     private void compareMutants(byte[] message, DriverProfile driver, Random random) throws IOException {

@@ -80,15 +80,7 @@ class IndexReadinessTest {
         cluster.startIndexNode(replica, runtime -> delayReads(runtime, diskRecovery));
         cluster.waitUntilReady();
         assertSearchesSucceedForSeconds(5);
-        assertReadiness(false);
-        assertThat(getStatus().attention())
-                .singleElement()
-                .asString()
-                .contains("index1", "waited for this node's disk");
-
-        callOnReplica(() -> diskRecovery.complete(null));
-        cluster.runForSeconds(2);
-        assertReadiness(true);
+        assertNotReadyUntilDiskRecovers(diskRecovery);
     }
 
     @Test
@@ -106,15 +98,7 @@ class IndexReadinessTest {
                                         : method.invoke(store, arguments))));
         cluster.waitUntilReady();
         cluster.runForSeconds(12);
-        assertReadiness(false);
-        assertThat(getStatus().attention())
-                .singleElement()
-                .asString()
-                .contains("index1", "waited for this node's disk");
-
-        callOnReplica(() -> diskRecovery.complete(null));
-        cluster.runForSeconds(2);
-        assertReadiness(true);
+        assertNotReadyUntilDiskRecovers(diskRecovery);
     }
 
     @Test
@@ -124,6 +108,18 @@ class IndexReadinessTest {
             cluster.simulation.runFor(Duration.ofMillis(50));
             assertThat(isHealthy()).isTrue();
         }
+    }
+
+    private void assertNotReadyUntilDiskRecovers(CompletableFuture<Void> diskRecovery) {
+        assertReadiness(false);
+        assertThat(getStatus().attention())
+                .singleElement()
+                .asString()
+                .contains("index1", "waited for this node's disk");
+
+        callOnReplica(() -> diskRecovery.complete(null));
+        cluster.runForSeconds(2);
+        assertReadiness(true);
     }
 
     private void assertSearchesSucceedForSeconds(int seconds) {

@@ -16,6 +16,7 @@ import io.stratagraph.simulation.Simulation;
 import io.stratagraph.transaction.GraphTransaction;
 import io.stratagraph.verification.index.Front;
 import io.stratagraph.verification.index.IndexCluster;
+import io.stratagraph.verification.simulator.history.CollectingSink;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -72,23 +73,7 @@ public final class ScriptRunner {
     public CompletableFuture<Outcome> startQuery(GraphTransaction transaction, Query query) {
         Compilation compilation = QueryCompiler.compileQuery(query, true);
         List<Object> results = new ArrayList<>();
-        ResultSink sink = new ResultSink() {
-            @Override
-            public boolean acceptsBulk() {
-                return false;
-            }
-
-            @Override
-            public boolean materializesProperties() {
-                return true;
-            }
-
-            @Override
-            public CompletableFuture<Void> offerResults(List<Object> chunk, boolean last) {
-                results.addAll(chunk);
-                return clientReady;
-            }
-        };
+        ResultSink sink = new CollectingSink(results, () -> clientReady);
         request = new RequestContext(memory, WorkClass.SHORT_READ, Long.MAX_VALUE);
         return QueryDriver.start(
                         ((Compilation.Planned) compilation).plan(), transaction, front.getLoop(), request, sink)

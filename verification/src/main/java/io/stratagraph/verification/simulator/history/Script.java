@@ -2,7 +2,6 @@ package io.stratagraph.verification.simulator.history;
 
 import io.stratagraph.model.ElementId;
 import io.stratagraph.query.execution.QueryDriver;
-import io.stratagraph.query.execution.ResultSink;
 import io.stratagraph.query.language.Query;
 import io.stratagraph.query.plan.compiler.Compilation;
 import io.stratagraph.query.plan.compiler.QueryCompiler;
@@ -50,24 +49,5 @@ public record Script(
                                 ? CompletableFuture.completedFuture(Optional.empty())
                                 : CompletableFuture.failedFuture(error))
                 .whenComplete((_, _) -> request.close());
-    }
-
-    private record CollectingSink(List<@Nullable Object> results, Supplier<CompletableFuture<Void>> thinkTime)
-            implements ResultSink {
-        @Override
-        public boolean acceptsBulk() {
-            return false;
-        }
-
-        @Override
-        public boolean materializesProperties() {
-            return true;
-        }
-
-        @Override
-        public CompletableFuture<Void> offerResults(List<@Nullable Object> chunk, boolean last) {
-            results.addAll(chunk);
-            return thinkTime.get();
-        }
     }
 }
