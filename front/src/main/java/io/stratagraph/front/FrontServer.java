@@ -191,6 +191,11 @@ public final class FrontServer implements AutoCloseable {
         listening = true;
     }
 
+    /** Tells admission control that a complete warm-up has compiled the request paths. Thread-safe. */
+    public void recordWarmUp() {
+        lanes.forEach(lane -> lane.serverLane().dispatcher().recordWarmUp());
+    }
+
     /** Sets sentences about the start of the process for {@code cluster status}. Thread-safe. */
     public void setStartProblems(List<String> startProblems) {
         this.startProblems = startProblems;

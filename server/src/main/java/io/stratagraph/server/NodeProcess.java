@@ -79,7 +79,13 @@ final class NodeProcess {
                         .join();
         FrontServer server = new FrontServer(lanes, config, options, cache);
         process.startAdminServer(getAdminAddress(), server::fetchHealthProblem);
-        CompletableFuture<Void> warmedUp = startWarmUp(null, () -> true, server::setStartProblems);
+        CompletableFuture<Void> warmedUp = startWarmUp(null, () -> true, server::setStartProblems)
+                .thenRun(() -> {
+                    if (warmUp.getMaxDuration().isPositive()
+                            && warmUp.findProblem().isEmpty()) {
+                        server.recordWarmUp();
+                    }
+                });
         server.start(CompletableFuture.anyOf(warmedUp, process.getFailure()));
         finishStart(lanes.getFirst(), server::close);
     }

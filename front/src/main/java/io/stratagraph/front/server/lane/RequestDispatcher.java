@@ -163,6 +163,11 @@ public final class RequestDispatcher {
         return summary.id();
     }
 
+    /** See {@link AdmissionControl#recordWarmUp}. Thread-safe. */
+    public void recordWarmUp() {
+        loop.execute(admission::recordWarmUp);
+    }
+
     public PauseDetector getPauseDetector() {
         return pauseDetector;
     }

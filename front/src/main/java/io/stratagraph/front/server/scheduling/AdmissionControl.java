@@ -53,6 +53,12 @@ public final class AdmissionControl {
     /** Added to the ended requests in that rate, so that the class loading of the first moments does not determine it. */
     private static final int COLD_CREDIT_COUNT = 128;
 
+    /**
+     * Replaces {@link #COLD_CREDIT_COUNT} after a complete warm-up. Such a lane also stalls at its first requests, but then serves
+     * thousands per second; see journal/decisions/cold-start-retry-storm.md.
+     */
+    private static final int WARMED_UP_CREDIT_COUNT = 2_048;
+
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int MIN_WINDOW_SAMPLE_COUNT = 3;
 
@@ -98,12 +104,20 @@ public final class AdmissionControl {
     private long minDelayNanos;
     private long delaySumNanos;
     private boolean isCold = true;
+    private int coldBacklogCount = COLD_BACKLOG_COUNT;
+    private int coldCreditCount = COLD_CREDIT_COUNT;
 
     /** When a cold lane's backlog began with a delay, and how many requests had ended by then. It lasts until few are in progress. */
     private long backlogStartNanos;
 
     private long backlogStartEndedCount;
     private boolean hasBacklog;
+
+    /** Allows the lane's first requests a longer backlog, because a complete warm-up has compiled most of their code. */
+    public void recordWarmUp() {
+        coldBacklogCount = HIDDEN_QUEUE_COUNT;
+        coldCreditCount = WARMED_UP_CREDIT_COUNT;
+    }
 
     /** Counts a request that has passed all of its checks. */
     public void recordAdmission() {
@@ -127,7 +141,7 @@ public final class AdmissionControl {
             lastSampleNanos = nowNanos;
         } else if (isCold
                 && limit == MAX_LIMIT
-                && requestCount >= COLD_BACKLOG_COUNT
+                && requestCount >= coldBacklogCount
                 && nowNanos - lastSampleNanos > WINDOW_NANOS) {
             // A cold lane can read its sockets for seconds in one iteration, during which no timer takes a sample.
             lowerLimit(nowNanos, requestCount, nowNanos - lastSampleNanos, requestCount);
@@ -211,7 +225,7 @@ public final class AdmissionControl {
         lastOverloadNanos = nowNanos;
     }
 
-    /** Returns whether a cold lane may keep its backlog, and ends the cold phase if that takes too long. */
+    /** Returns whether a cold lane may keep its backlog, and ends the cold phase if that takes too long or is too large. */
     private boolean canCatchUp(long nowNanos, long delayNanos, int requestCount) {
         long endedCount = admittedCount - requestCount;
         if (!hasBacklog) {
@@ -221,12 +235,12 @@ public final class AdmissionControl {
         hasBacklog = requestCount >= MIN_LIMIT && (hasBacklog || delayNanos > targetDelayNanos);
         boolean isTooSlow = delayNanos > targetDelayNanos
                 && (double) requestCount * (nowNanos - backlogStartNanos)
-                        > (double) (endedCount - backlogStartEndedCount + COLD_CREDIT_COUNT) * MAX_COLD_BACKLOG_NANOS;
+                        > (double) (endedCount - backlogStartEndedCount + coldCreditCount) * MAX_COLD_BACKLOG_NANOS;
         if (isTooSlow) {
             lowerLimit(nowNanos, Math.clamp(requestCount, MIN_LIMIT, limit), delayNanos, requestCount);
         }
-        isCold = admittedCount < COLD_REQUEST_COUNT && !isTooSlow;
-        return isCold && requestCount <= COLD_BACKLOG_COUNT;
+        isCold = admittedCount < COLD_REQUEST_COUNT && !isTooSlow && requestCount <= HIDDEN_QUEUE_COUNT;
+        return isCold && requestCount <= coldBacklogCount;
     }
 
     private void updateTargetDelay(long durationNanos) {

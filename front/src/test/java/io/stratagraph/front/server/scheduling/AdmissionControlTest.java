@@ -228,6 +228,37 @@ class AdmissionControlTest {
         assertThat(refusalCounts).containsOnly(0);
     }
 
+    /** The lane loads classes at its first requests, and then shares its processors with the compilers. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesNothingAtAStartAtPeakTrafficOnlyAfterAWarmUp(boolean hasWarmedUp) {
+        admission = new AdmissionControl();
+        if (hasWarmedUp) {
+            admission.recordWarmUp();
+        }
+
+        runLoad(400, 9, 1, 10);
+        runLoad(3_000, 9, 8, 10);
+        runLoad(3_000, 9, 13, 10);
+
+        assertThat(Arrays.stream(refusalCounts).allMatch(count -> count == 0)).isEqualTo(hasWarmedUp);
+        assertThat(getQueueDelayNanos()).isLessThan(50 * MILLISECOND);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30, 10", "12, 10", "9, 4", "3, 2"})
+    void boundsTheDelayOfAnOverloadRightAfterAWarmUp(int offeredRate, int serviceRate) {
+        admission = new AdmissionControl();
+        admission.recordWarmUp();
+
+        for (int step = 0; step < 120; step++) {
+            runLoad(100, offeredRate, serviceRate, 10);
+            assertThat(getQueueDelayNanos()).isLessThan(3_000 * MILLISECOND);
+        }
+
+        assertThat(getQueueDelayNanos()).isLessThan(200 * MILLISECOND);
+    }
+
     @ParameterizedTest
     @CsvSource({"100000, " + AdmissionControl.COLD_BACKLOG_COUNT, "1000, 20000"})
     void boundsTheBacklogThatAColdLaneReadsInOneLongIteration(long nanosPerRequest, int expectedCount) {
