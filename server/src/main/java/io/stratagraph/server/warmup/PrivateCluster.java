@@ -153,7 +153,9 @@ final class PrivateCluster implements AutoCloseable {
     private FrontServer createFrontServer() throws IOException {
         String name = "warm-up-front";
         Path userFile = directory.resolve("users");
-        UserFile.write(userFile, List.of(new UserFile.User(USER_NAME, Role.WRITE, PasswordHash.create(secret))));
+        UserFile.write(
+                userFile,
+                List.of(new UserFile.User(USER_NAME, Role.WRITE, PasswordHash.createForRandomSecret(secret))));
         ServerOptions options = new ServerOptions(
                 FREE_PORT.host(),
                 FREE_PORT.port(),

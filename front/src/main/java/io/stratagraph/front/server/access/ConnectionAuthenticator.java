@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -46,9 +47,20 @@ public final class ConnectionAuthenticator {
                 : authenticator.authenticate(credentials, getClientAddress());
         CompletableFuture<Optional<Login>> recorded = verdict.isDone()
                 ? verdict.whenComplete(this::recordVerdict)
-                : verdict.whenCompleteAsync(this::recordVerdict, channel.eventLoop());
+                : verdict.whenCompleteAsync(this::recordVerdict, this::runUnlessLoopHasStopped);
         lastVerification = recorded;
         return recorded;
+    }
+
+    /** A verification can outlast its server. Its connection is closed then, so no request needs the verdict. */
+    private void runUnlessLoopHasStopped(Runnable task) {
+        try {
+            channel.eventLoop().execute(task);
+        } catch (RejectedExecutionException e) {
+            if (!channel.eventLoop().isShuttingDown()) {
+                throw e;
+            }
+        }
     }
 
     private String getClientAddress() {

@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 public final class PasswordHash {
     private static final String SCHEME = "pbkdf2-sha256";
     private static final int DEFAULT_ITERATIONS = 600_000;
+
+    /** Enough for the JVM to compile the hash, in a thirtieth of the default's time. */
+    private static final int RANDOM_SECRET_ITERATIONS = 20_000;
+
     private static final int SALT_BYTES = 16;
     private static final int DIGEST_BYTES = 32;
 
@@ -31,9 +35,18 @@ public final class PasswordHash {
     }
 
     public static PasswordHash create(String password) {
+        return create(password, DEFAULT_ITERATIONS);
+    }
+
+    /** Returns a cheaper hash. {@code secret} must have over 100 random bits, so that it needs no protection against guessing. */
+    public static PasswordHash createForRandomSecret(String secret) {
+        return create(secret, RANDOM_SECRET_ITERATIONS);
+    }
+
+    private static PasswordHash create(String password, int iterations) {
         byte[] salt = new byte[SALT_BYTES];
         new SecureRandom().nextBytes(salt);
-        return new PasswordHash(DEFAULT_ITERATIONS, salt, computeDigest(password, salt, DEFAULT_ITERATIONS));
+        return new PasswordHash(iterations, salt, computeDigest(password, salt, iterations));
     }
 
     static PasswordHash parse(String text) {

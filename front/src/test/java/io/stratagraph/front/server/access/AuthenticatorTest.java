@@ -3,6 +3,9 @@ package io.stratagraph.front.server.access;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.channel.Channel;
+import io.netty.channel.DefaultEventLoop;
+import io.netty.channel.local.LocalChannel;
 import io.stratagraph.front.operation.Role;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +17,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -44,6 +48,35 @@ class AuthenticatorTest {
             authenticator.reloadIfChanged();
             assertThat(authenticator.authenticate(ANN, ADDRESS).join()).isEmpty();
             assertThat(login.isValid()).isFalse();
+        }
+    }
+
+    @Test
+    void hashesPasswordsWithMoreIterationsThanRandomSecrets() {
+        PasswordHash hash =
+                PasswordHash.parse(PasswordHash.createForRandomSecret("secret").format());
+
+        assertThat(hash.matches("secret")).isTrue();
+        assertThat(hash.matches("other")).isFalse();
+        assertThat(hash.format()).startsWith("pbkdf2-sha256$20000$");
+        assertThat(PasswordHash.create("password").format()).startsWith("pbkdf2-sha256$600000$");
+    }
+
+    @Test
+    void reportsNoErrorForAVerificationThatOutlastsItsLoop(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("users");
+        UserFile.write(file, List.of());
+        DefaultEventLoop loop = new DefaultEventLoop();
+        Channel channel = new LocalChannel();
+        loop.register(channel).syncUninterruptibly();
+        loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+        try (Authenticator authenticator = new Authenticator(file)) {
+            CompletableFuture<Optional<Login>> verdict =
+                    new ConnectionAuthenticator(channel, authenticator).authenticate(ANN);
+            // Verifications end in their order.
+            authenticator.authenticate(new Credentials("bob", ""), ADDRESS).join();
+
+            assertThat(verdict).isNotCompletedExceptionally();
         }
     }
 
