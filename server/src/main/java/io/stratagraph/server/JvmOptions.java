@@ -44,7 +44,8 @@ public final class JvmOptions {
 
     /** Prints the options for the arguments of {@code node run}, one per line, for {@code bin/stratagraph}. */
     public static void main(String[] arguments) {
-        create(findRole(List.of(arguments)), readVariable("STRATAGRAPH_JAVA_OPTIONS"))
+        List<String> options = create(findRole(List.of(arguments)), readVariable("STRATAGRAPH_JAVA_OPTIONS"));
+        AotCache.addOptions(findValue(List.of(arguments), "--name"), System.getProperty("java.class.path"), options)
                 .forEach(System.out::println);
     }
 
@@ -92,11 +93,16 @@ public final class JvmOptions {
 
     /** Without a valid {@code --role}, any role will do, since the node then only prints its usage. */
     static NodeRole findRole(List<String> arguments) {
-        String line = (" " + String.join(" ", arguments) + " ").toLowerCase(Locale.ROOT);
         return Stream.of(NodeRole.values())
-                .filter(role -> line.contains(" --role=" + role + " ") || line.contains(" --role " + role + " "))
+                .filter(role -> role.toString().equalsIgnoreCase(findValue(arguments, "--role")))
                 .findFirst()
                 .orElse(NodeRole.FRONT);
+    }
+
+    /** Returns the value of {@code option} in either syntax, or an empty string. */
+    private static String findValue(List<String> arguments, String option) {
+        Matcher match = Pattern.compile(" " + option + "[= ](\\S+)").matcher(" " + String.join(" ", arguments));
+        return match.find() ? match.group(1) : "";
     }
 
     private static List<String> createCollectorOptions(NodeRole role, List<String> overrides) {

@@ -2,6 +2,7 @@ package io.stratagraph.cli.cluster;
 
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.server.AotCache;
 import io.stratagraph.server.FrontLanes;
 import io.stratagraph.server.JvmOptions;
 import io.stratagraph.server.NodeMain;
@@ -80,11 +81,12 @@ final class NodeProcessBuilder {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add(node.toProcessMarker());
-        command.addAll(JvmOptions.create(
-                NodeRole.valueOf(node.role().toUpperCase(Locale.ROOT)), createOverrides(node, javaOptions)));
+        String classPath = System.getProperty(CLASS_PATH_PROPERTY, System.getProperty("java.class.path"));
+        List<String> options = JvmOptions.create(
+                NodeRole.valueOf(node.role().toUpperCase(Locale.ROOT)), createOverrides(node, javaOptions));
+        command.addAll(AotCache.addOptions(node.name(), classPath, options));
         command.add(NodeMain.class.getName());
         command.addAll(createNodeArguments(node));
-        String classPath = System.getProperty(CLASS_PATH_PROPERTY, System.getProperty("java.class.path"));
         return MonitoredProcess.start(
                 command,
                 Map.of(
