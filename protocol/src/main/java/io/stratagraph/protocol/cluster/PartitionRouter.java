@@ -27,6 +27,9 @@ public final class PartitionRouter {
     private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
 
+    /** A leadership transfer takes up to this many of the shortest delays. Doubling sooner would make its requests wait up to twice as long. */
+    private static final int SHORT_RETRY_DELAY_COUNT = 8;
+
     /** A replica's response that it does not lead, with the node that it believes to lead. */
     public record Redirect(@Nullable String leaderHint) {}
 
@@ -172,9 +175,8 @@ public final class PartitionRouter {
 
     /** Returns how long to wait before the next attempt, after {@code failedAttemptCount} of them. */
     public static long getRetryDelayNanos(int failedAttemptCount) {
-        return failedAttemptCount <= 1
-                ? 0
-                : Math.min(MAX_RETRY_DELAY_NANOS, MIN_RETRY_DELAY_NANOS << Math.min(failedAttemptCount - 2, 8));
+        int doublingCount = Math.clamp(failedAttemptCount - 1L - SHORT_RETRY_DELAY_COUNT, 0, 8);
+        return failedAttemptCount <= 1 ? 0 : Math.min(MAX_RETRY_DELAY_NANOS, MIN_RETRY_DELAY_NANOS << doublingCount);
     }
 
     /**

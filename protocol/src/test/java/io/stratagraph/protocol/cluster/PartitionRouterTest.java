@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PartitionRouterTest {
     record Response(String nodeName, String leaderName) {
@@ -104,6 +105,20 @@ class PartitionRouterTest {
         assertThat(calledNames).startsWith("a", "b", "c", "a").hasSizeLessThan(40);
         assertThat(router.isKnownLeaderless(0)).isTrue();
         assertThat(router.getRoute(0).isOutageProlonged()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {8, 18, 28, 38})
+    void findsTheLeaderSoonAfterAShortTransfer(int transferMillis) {
+        leaderName = "unknown";
+        long endNanos = replicas.runtime.getLoop().getNanos() + TimeUnit.MILLISECONDS.toNanos(transferMillis);
+        replicas.simulation.schedule(TimeUnit.MILLISECONDS.toNanos(transferMillis), () -> leaderName = "c");
+
+        callLeader();
+
+        // One delay until the hint, and one until the call to that node.
+        assertThat(Duration.ofNanos(replicas.runtime.getLoop().getNanos() - endNanos))
+                .isLessThan(Duration.ofMillis(15));
     }
 
     private Response callLeader() {
