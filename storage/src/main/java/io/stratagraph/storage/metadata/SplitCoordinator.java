@@ -46,6 +46,9 @@ public final class SplitCoordinator implements AutoCloseable {
     /** After a cancellation, the next automatic split waits for the settle period, doubled up to this many times. */
     private static final int MAX_BACKOFF_DOUBLING_COUNT = 5;
 
+    /** After a switch, the nodes recompile code and fill caches. The next automatic split waits for the settle period divided by this. */
+    private static final int SWITCH_SETTLE_DIVISOR = 6;
+
     private final NodeRuntime runtime;
     private final MetadataService metadata;
     private final UsageProbe usage;
@@ -241,14 +244,17 @@ public final class SplitCoordinator implements AutoCloseable {
     }
 
     private void recordOutcome(int source, @Nullable String cancellationCause) {
+        long nowNanos = runtime.getLoop().getNanos();
         if (cancellationCause == null) {
             cancellationCauses.remove(source);
             cancellationCount = 0;
+            nextAttemptNanos = nowNanos
+                    + Math.max(
+                            nextAttemptNanos - nowNanos, policy.settlePeriod().toNanos() / SWITCH_SETTLE_DIVISOR);
             return;
         }
         LOG.warn("The split of partition={} is cancelled: {}", source, cancellationCause);
         cancellationCauses.put(source, cancellationCause);
-        long nowNanos = runtime.getLoop().getNanos();
         // One fault may cancel many splits.
         if (cancellationCount == 0 || nowNanos - nextAttemptNanos >= 0) {
             nextAttemptNanos = nowNanos
