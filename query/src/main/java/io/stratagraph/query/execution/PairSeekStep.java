@@ -15,6 +15,7 @@ import io.stratagraph.transaction.read.Page;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -24,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -106,32 +108,35 @@ final class PairSeekStep implements WindowOperator.Step {
             if (!operands.poll() || !fixedEnds.isDone()) {
                 return null;
             }
-            List<@Nullable Set<ElementId>> ends = new ArrayList<>(window.size());
-            for (int row = 0; row < window.size(); row++) {
-                ends.add(findEnds(window, row, operands, fixedEnds.join()));
-            }
-            if (ends.stream().allMatch(Objects::isNull)) {
-                return wholeLists.openWindow(window);
-            }
-            boolean hasManyEnds = scope.context.transaction.isReadOnly()
-                    && window.size() > MAX_END_COUNT
-                    && ends.stream()
-                                    .filter(Objects::nonNull)
-                                    .flatMap(Set::stream)
-                                    .distinct()
-                                    .count()
-                            > MAX_END_COUNT;
-            return new PageOperator(
-                    scope,
-                    window,
-                    hasManyEnds
-                            ? readShortLists(window, ends)
-                            : scope.context
-                                    .transaction
-                                    .getCounters()
-                                    .countAsOneRoundTrip(() -> readLists(window, ends)),
-                    itemCount -> maxWindowSize = ExpandStep.chooseWindowSize(window.size(), itemCount));
+            List<Optional<Set<ElementId>>> knownEnds = fixedEnds.join();
+            return openLists(window, row -> findEnds(window, row, operands, knownEnds));
         });
+    }
+
+    private Operator openLists(TraverserBatch window, IntFunction<@Nullable Set<ElementId>> endsOfRow) {
+        boolean limitsEnds = scope.context.transaction.isReadOnly() && window.size() > MAX_END_COUNT;
+        List<@Nullable Set<ElementId>> ends = new ArrayList<>();
+        Set<ElementId> distinctEnds = new HashSet<>();
+        for (int row = 0; row < window.size(); row++) {
+            Set<ElementId> rowEnds = endsOfRow.apply(row);
+            ends.add(rowEnds);
+            if (limitsEnds && rowEnds != null && distinctEnds.addAll(rowEnds) && distinctEnds.size() > MAX_END_COUNT) {
+                return emitLists(window, readShortLists(window, endsOfRow));
+            }
+        }
+        return ends.stream().allMatch(Objects::isNull)
+                ? wholeLists.openWindow(window)
+                : emitLists(
+                        window,
+                        scope.context.transaction.getCounters().countAsOneRoundTrip(() -> readLists(window, ends)));
+    }
+
+    private Operator emitLists(TraverserBatch window, CompletableFuture<List<Page<Object>>> lists) {
+        return new PageOperator(
+                scope,
+                window,
+                lists,
+                itemCount -> maxWindowSize = ExpandStep.chooseWindowSize(window.size(), itemCount));
     }
 
     private CompletableFuture<Optional<Set<ElementId>>> findFixedEnds(EndCondition condition) {
@@ -168,7 +173,7 @@ final class PairSeekStep implements WindowOperator.Step {
 
     /** Like {@link #readLists}, with all edges of each list that fits in a page. */
     private CompletableFuture<List<Page<Object>>> readShortLists(
-            TraverserBatch window, List<@Nullable Set<ElementId>> ends) {
+            TraverserBatch window, IntFunction<@Nullable Set<ElementId>> endsOfRow) {
         List<ElementId> ids = IntStream.range(0, window.size())
                 .mapToObj(row -> Objects.requireNonNull(window.findVertexId(row)))
                 .toList();
@@ -176,13 +181,13 @@ final class PairSeekStep implements WindowOperator.Step {
                         .map(query -> readPages(ids, query, null))
                         .toList())
                 .thenApply(pagesByDirection -> {
-                    List<Page<Object>> lists = new ArrayList<>();
+                    List<Page<Object>> lists = new ArrayList<>(ids.size() * pagesByDirection.size());
                     for (int row = 0; row < ids.size(); row++) {
                         for (int direction = 0; direction < pagesByDirection.size(); direction++) {
                             Page<Object> page = pagesByDirection.get(direction).get(row);
-                            Set<ElementId> rowEnds = ends.get(row);
+                            Set<ElementId> rowEnds = page.hasNext() ? endsOfRow.apply(row) : null;
                             lists.add(
-                                    page.hasNext() && rowEnds != null
+                                    rowEnds != null
                                             ? deferPairs(
                                                     ids.get(row), node.queries().get(direction), rowEnds)
                                             : page);
