@@ -86,8 +86,7 @@ public class SuspectMap extends LinkedHashMap<Object, Object> {
         return isSuspect(value)
                 || switch (value) {
                     case String _, Number _ -> false;
-                    case Collection<?> items ->
-                        CanonicalValues.ignoreBulk(items).stream().anyMatch(SuspectMap::occursIn);
+                    case Collection<?> items -> occursInAny(CanonicalValues.ignoreBulk(items));
                     case Map<?, ?> map -> occursIn(map.entrySet());
                     case Map.Entry<?, ?> entry -> occursIn(entry.getKey()) || occursIn(entry.getValue());
                     case Path path -> occursIn(path.objects());
@@ -96,6 +95,15 @@ public class SuspectMap extends LinkedHashMap<Object, Object> {
                     case Bytecode.Instruction step -> occursIn(Arrays.asList(step.getArguments()));
                     case null, default -> false;
                 };
+    }
+
+    private static boolean occursInAny(Collection<?> items) {
+        for (Object item : items) {
+            if (occursIn(item)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Throws {@code INVALID_REQUEST} if {@code value} is or contains a suspect map. */

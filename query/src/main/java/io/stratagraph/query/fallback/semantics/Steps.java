@@ -1,8 +1,12 @@
 package io.stratagraph.query.fallback.semantics;
 
+import java.lang.reflect.Field;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -26,6 +30,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Edits of a traversal that is not locked yet. */
 public final class Steps {
+    /** The search for an inherited field throws and catches an exception per subclass, so its result is cached. */
+    private static final ClassValue<Map<String, Field>> FIELDS = new ClassValue<>() {
+        @Override
+        protected Map<String, Field> computeValue(Class<?> type) {
+            return new ConcurrentHashMap<>();
+        }
+    };
+
     private Steps() {}
 
     /** Visits every step at any depth, each after the steps of its children. {@code action} may edit the traversal. */
@@ -89,7 +101,7 @@ public final class Steps {
     /** Returns an argument of a step for which TinkerPop has no accessor. */
     public static @Nullable Object readArgument(Object holder, String fieldName) {
         try {
-            return FieldUtils.readField(holder, fieldName, true);
+            return findField(holder, fieldName).get(holder);
         } catch (IllegalAccessException e) {
             throw new LinkageError("Cannot read field=" + fieldName + " of " + holder.getClass(), e);
         }
@@ -98,10 +110,19 @@ public final class Steps {
     /** Sets a field of a step or a traversal for which TinkerPop has no setter. */
     public static void writeField(Object holder, String fieldName, Object value) {
         try {
-            FieldUtils.writeField(holder, fieldName, value, true);
+            findField(holder, fieldName).set(holder, value);
         } catch (IllegalAccessException e) {
             throw new LinkageError("Cannot write field=" + fieldName + " of " + holder.getClass(), e);
         }
+    }
+
+    private static Field findField(Object holder, String fieldName) {
+        Class<?> type = holder.getClass();
+        return FIELDS.get(type)
+                .computeIfAbsent(
+                        fieldName,
+                        name -> Objects.requireNonNull(
+                                FieldUtils.getField(type, name, true), () -> "Found no field=" + name + " in " + type));
     }
 
     /** Makes {@code step} hold the traversers that its parent or child adds in {@code buffer}. */
