@@ -15,6 +15,9 @@ public final class ByteWriter {
     private static final VarHandle SHORT = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
     private static final int MAX_VAR_LONG_BYTES = 10;
 
+    /** Without them, the few bytes that follow a large array would double the buffer. */
+    private static final int SPARE_BYTES = 32;
+
     private byte[] buffer;
     private int size;
 
@@ -155,6 +158,7 @@ public final class ByteWriter {
 
     /** Apart from {@link #ensureCapacity}, whose compiled code would otherwise be too large to be inlined. */
     private void growBuffer(int byteCount) {
-        buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, byteCount), buffer.length * 2));
+        buffer = Arrays.copyOf(
+                buffer, Math.max(Math.addExact(Math.addExact(size, byteCount), SPARE_BYTES), buffer.length * 2));
     }
 }

@@ -45,7 +45,7 @@ public final class RecordSizes {
             PropertyValue value = values.get(index);
             byteCount += ENTRY_BYTES
                     + estimateValueBytes(value.value())
-                    + (value.metaProperties().isEmpty() ? 0 : estimateValueBytes(value.metaProperties()));
+                    + (value.metaProperties().isEmpty() ? 0 : estimateMapBytes(value.metaProperties()));
         }
         return byteCount;
     }
@@ -67,9 +67,15 @@ public final class RecordSizes {
         return switch (value) {
             case ByteBuffer bytes -> ENTRY_BYTES + (long) bytes.remaining();
             case Collection<?> items -> ENTRY_BYTES + sumValueBytes(items);
-            case Map<?, ?> map -> ENTRY_BYTES + sumValueBytes(map.keySet()) + sumValueBytes(map.values());
+            case Map<?, ?> map -> estimateMapBytes(map);
             case null, default -> SCALAR_BYTES;
         };
+    }
+
+    private static long estimateMapBytes(Map<?, ?> map) {
+        long[] byteCount = {ENTRY_BYTES};
+        map.forEach((key, value) -> byteCount[0] += estimateValueBytes(key) + estimateValueBytes(value));
+        return byteCount[0];
     }
 
     private static long sumValueBytes(Collection<?> values) {
