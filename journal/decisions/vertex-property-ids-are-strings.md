@@ -11,7 +11,7 @@ ids with a probability of about 40%. [No function keeps the old ids and separate
 | --- | --- |
 | Without a stored id | `p~`, the vertex id and key in Base64, `~` and the index. It is unique by construction, and takes no storage |
 | Moved by the removal of an earlier one | The same string, now stored |
-| Appended, or replacing one that the request holds | `p~` and 16 bytes: the vertex's hash and 64 random bits. The 53 random bits that it had could collide by chance too |
+| Appended, except after derived ids in the request that creates the vertex; or replacing one that the request holds | `p~` and 16 bytes: the vertex's hash and 64 random bits. The 53 random bits that it had could collide by chance too |
 | With a supplied id | As supplied |
 
 A stored string is an ordinary stored id, so no format changes. Backups and exports hold only stored ids, and derive the others again.

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class VertexPropertyIds {
     private static final String PREFIX = "p~";
+    private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
     private static final int HASHED_ID_SHIFT = Long.SIZE - 53;
 
     /** Exceeds the number of values that one write can hold. */
@@ -34,33 +35,35 @@ public final class VertexPropertyIds {
     private final ElementId vertex;
     private final String key;
 
-    /** What precedes the index in a derived id. */
-    private final String derivedIdPrefix;
+    /** What precedes the index in a derived id. Null until the first use, because most requests read no id. */
+    private @Nullable String derivedIdPrefix;
 
     public VertexPropertyIds(ElementId vertex, String key) {
         this.vertex = vertex;
         this.key = key;
-        ByteWriter parts = new ByteWriter();
-        vertex.writeTo(parts);
-        parts.writeString(key);
-        derivedIdPrefix = formatId(parts) + "~";
+    }
+
+    private String getDerivedIdPrefix() {
+        if (derivedIdPrefix == null) {
+            ByteWriter parts = new ByteWriter();
+            vertex.writeTo(parts);
+            parts.writeString(key);
+            derivedIdPrefix = PREFIX + ENCODER.encodeToString(parts.toByteArray()) + "~";
+        }
+        return derivedIdPrefix;
     }
 
     /** Returns the id of the first value of {@code key}, if that has no stored id. */
     public static String deriveFirstId(ElementId vertex, String key) {
-        return new VertexPropertyIds(vertex, key).derivedIdPrefix + 0;
+        return new VertexPropertyIds(vertex, key).getDerivedIdPrefix() + 0;
     }
 
     /** Returns an id to store with a value of {@code vertex} whose derived id may be taken. Its length depends on neither the vertex id nor the key. */
     public static String generateId(RandomGenerator random, ElementId vertex) {
-        ByteWriter parts = new ByteWriter();
+        ByteWriter parts = new ByteWriter(2 * Long.BYTES);
         parts.writeLong(vertex.getHash());
         parts.writeLong(random.nextLong());
-        return formatId(parts);
-    }
-
-    private static String formatId(ByteWriter parts) {
-        return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(parts.toByteArray());
+        return PREFIX + ENCODER.encodeToString(parts.toByteArray());
     }
 
     /**
@@ -72,12 +75,13 @@ public final class VertexPropertyIds {
         if (values.size() == 1) {
             return List.of(source.getId(0, values.getFirst()));
         }
+        boolean mayRepeat = mayRepeatId(values);
         List<Object> ids = new ArrayList<>(values.size());
-        Set<Object> usedIds = HashSet.newHashSet(values.size());
+        Set<Object> usedIds = HashSet.newHashSet(mayRepeat ? values.size() : 0);
         for (PropertyValue value : values) {
             long index = ids.size();
             Object id = source.getId(index, value);
-            while (!usedIds.add(id) && value.id() == null) {
+            while (mayRepeat && !usedIds.add(id) && value.id() == null) {
                 index += INDEX_LIMIT;
                 id = source.getId(index, value);
             }
@@ -86,32 +90,35 @@ public final class VertexPropertyIds {
         return ids;
     }
 
-    /** Returns the id of the value at {@code index} of {@code values}. Only a derived id depends on the earlier values. */
-    public static Object getId(ElementId vertex, String key, List<PropertyValue> values, int index) {
-        PropertyValue value = values.get(index);
-        return value.id() == null
-                ? listIds(vertex, key, values.subList(0, index + 1)).getLast()
-                : new VertexPropertyIds(vertex, key).getId(index, value);
+    /** Returns whether a value without a stored id follows one with a stored id, which may be the id that its index derives. */
+    public static boolean mayRepeatId(List<PropertyValue> values) {
+        for (int index = 1; index < values.size(); index++) {
+            if (values.get(index).id() == null && values.get(index - 1).id() != null) {
+                return true;
+            }
+        }
+        return false;
     }
 
-    private Object getId(long index, PropertyValue value) {
+    /** Returns the id of {@code value} at {@code index}, if it has a stored id or its list does not {@linkplain #mayRepeatId repeat one}. */
+    public Object getId(long index, PropertyValue value) {
         Object storedId = value.id();
         if (storedId instanceof Long number) {
             long hashBase = computeHashBase();
             for (long formerIndex = index; formerIndex <= index + MAX_MOVE_DISTANCE; formerIndex++) {
                 long hash = Slots.hash(hashBase + formerIndex);
                 if (number == hash >>> HASHED_ID_SHIFT || number == hash >>> 1) {
-                    return derivedIdPrefix + formerIndex;
+                    return getDerivedIdPrefix() + formerIndex;
                 }
             }
         }
-        return storedId == null ? derivedIdPrefix + index : storedId;
+        return storedId == null ? getDerivedIdPrefix() + index : storedId;
     }
 
     /** Returns the id that release 0.3.0 gave to the property that has {@code id}, or null if {@code id} is not a derived one. */
     public @Nullable Long findHashedId(Object id) {
-        long index = id instanceof String text && text.startsWith(derivedIdPrefix)
-                ? NumberUtils.toLong(text.substring(derivedIdPrefix.length()), -1)
+        long index = id instanceof String text && text.startsWith(getDerivedIdPrefix())
+                ? NumberUtils.toLong(text.substring(getDerivedIdPrefix().length()), -1)
                 : -1;
         return index < 0 ? null : Slots.hash(computeHashBase() + index) >>> HASHED_ID_SHIFT;
     }

@@ -64,11 +64,22 @@ class VertexPropertyIdsTest {
         }
     }
 
+    @Test
+    void derivesAnotherIdOnlyForAValueThatFollowsAStoredId() {
+        PropertyValue moved = new PropertyValue(1, "p~CgNFVVIDVVNE~1", Map.of());
+        List<PropertyValue> values = List.of(moved, PropertyValue.of(2));
+
+        assertThat(VertexPropertyIds.mayRepeatId(values)).isTrue();
+        assertThat(VertexPropertyIds.mayRepeatId(values.reversed())).isFalse();
+        assertThat(VertexPropertyIds.listIds(ElementId.of("EUR"), "USD", values))
+                .doesNotHaveDuplicates();
+    }
+
     private static List<Object> listDerivedIds(ElementId vertex, String key, int count) {
         return VertexPropertyIds.listIds(vertex, key, Collections.nCopies(count, PropertyValue.of(1)));
     }
 
     private static Object getIdOfStored(ElementId vertex, Object storedId) {
-        return VertexPropertyIds.getId(vertex, KEY, List.of(new PropertyValue(1, storedId, Map.of())), 0);
+        return new VertexPropertyIds(vertex, KEY).getId(0, new PropertyValue(1, storedId, Map.of()));
     }
 }

@@ -348,6 +348,23 @@ class QuerySemanticsTest {
                 .isEqualTo("[0]");
     }
 
+    /** The supplied id is the one that the index of the value after it would derive. */
+    @Test
+    void keepsDistinctIdsForTheListValuesOfANewVertex() {
+        runScript(client, CREATE_GRAPH);
+        runScript(
+                client,
+                "g.addV().property(id,'EUR').as('v').constant([0,1]).unfold().as('x').select('v').property(list,'USD',select('x')).barrier().limit(1)"
+                        + ".property(list,'USD',2,id,'p~CgNFVVIDVVNE~3').property(list,'USD',3)");
+        String readIds = "g.V('EUR').properties().hasValue(gt(0)).id()";
+        String ids = runScript(client, readIds);
+
+        runScript(client, "g.V('EUR').properties().hasValue(0).drop()");
+
+        assertThat(ids).matches("\\[p~CgNFVVIDVVNE~1, p~CgNFVVIDVVNE~3, p~[\\w-]{22}]");
+        assertThat(runScript(client, readIds)).isEqualTo(ids);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void distinguishesThePropertiesOfVerticesWhoseIdAndKeyAreSwapped(boolean haveValuesMoved, @TempDir Path directory)

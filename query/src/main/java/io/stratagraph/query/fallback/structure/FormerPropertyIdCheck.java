@@ -1,6 +1,5 @@
 package io.stratagraph.query.fallback.structure;
 
-import io.stratagraph.model.ElementId;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.query.language.VertexPropertyIds;
 import java.util.ArrayList;
@@ -34,11 +33,13 @@ public final class FormerPropertyIdCheck {
         unsearchedStatements.add(statement);
     }
 
-    /** {@code id} is that of a value of {@code key} at {@code vertex}. */
-    void checkId(ElementId vertex, String key, Object id) {
-        addNumbers(unsearchedStatements);
-        unsearchedStatements.clear();
-        Long formerId = numbers.isEmpty() ? null : new VertexPropertyIds(vertex, key).findHashedId(id);
+    /** {@code id} is that of one of the values of {@code idSource}. */
+    void checkId(VertexPropertyIds idSource, Object id) {
+        if (!unsearchedStatements.isEmpty()) {
+            addNumbers(unsearchedStatements);
+            unsearchedStatements.clear();
+        }
+        Long formerId = numbers.isEmpty() ? null : idSource.findHashedId(id);
         if (formerId != null && numbers.contains(formerId)) {
             throw StratagraphException.invalidRequest(
                     "the argument %d is the id that a vertex property had before release 0.4.0; read the id of that property again"

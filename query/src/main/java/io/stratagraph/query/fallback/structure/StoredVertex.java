@@ -57,6 +57,9 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
     /** Per key that was last written with set cardinality: the first index of each canonical value. */
     private @Nullable Map<String, Map<Object, Integer>> setIndexesByKey;
 
+    /** Whether this request created the vertex. In each of its lists, the values with a derived id then precede the others. */
+    private boolean isCreated;
+
     private boolean removed;
 
     /** The number of vertices that the request had dropped before this one. */
@@ -118,6 +121,7 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
     void markCreated(VertexRecord created) {
         setLoaded(created);
         untracked = true;
+        isCreated = true;
     }
 
     StoredVertex joinPrefetchGroup(PrefetchGroup newPrefetchGroup, int index) {
@@ -259,19 +263,30 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
         if (key == null || values.isEmpty()) {
             return;
         }
-        List<Object> propertyIds = VertexPropertyIds.listIds(id, key, values);
+        graph.recordPropertyUse(id, key);
+        VertexPropertyIds idSource = new VertexPropertyIds(id, key);
+        List<Object> propertyIds =
+                VertexPropertyIds.mayRepeatId(values) ? VertexPropertyIds.listIds(id, key, values) : null;
         for (int index = 0; index < values.size(); index++) {
-            target.add(createProperty(key, index, values.get(index), propertyIds.get(index)));
+            target.add(new StoredVertexProperty<>(
+                    this,
+                    key,
+                    index,
+                    values.get(index),
+                    idSource,
+                    propertyIds == null ? null : propertyIds.get(index)));
         }
     }
 
-    private <V> VertexProperty<V> createProperty(String key, int index, PropertyValue value, Object propertyId) {
-        graph.recordPropertyUse(id, key);
-        return new StoredVertexProperty<>(this, key, index, value, propertyId);
-    }
-
     private <V> VertexProperty<V> createProperty(String key, int index, List<PropertyValue> values) {
-        return createProperty(key, index, values.get(index), VertexPropertyIds.getId(id, key, values, index));
+        graph.recordPropertyUse(id, key);
+        PropertyValue value = values.get(index);
+        // Only a derived id depends on the earlier values.
+        Object propertyId = value.id() == null && index > 0 && !isCreated
+                ? VertexPropertyIds.listIds(id, key, values.subList(0, index + 1))
+                        .getLast()
+                : null;
+        return new StoredVertexProperty<>(this, key, index, value, new VertexPropertyIds(id, key), propertyId);
     }
 
     @Override
@@ -302,9 +317,8 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
             metaProperties.forEach(existing::property);
             return existing;
         }
-        // A derived id depends on the index, so it could repeat the id of a value that has moved or is replaced.
         Object propertyId = ElementHelper.getIdValue(keyValues)
-                .orElse(values.isEmpty() && !graph.isPropertyInUse(id, key) ? null : graph.generatePropertyId(id));
+                .orElse(canDeriveNextId(key, values) ? null : graph.generatePropertyId(id));
         values = AppendedValues.appendValue(
                 values, new PropertyValue(KeyValues.copyValue(value), propertyId, metaProperties));
         writeValues(key, values);
@@ -315,6 +329,11 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
             Objects.requireNonNull(setIndexesByKey).put(key, setIndexes);
         }
         return createProperty(key, values.size() - 1, values);
+    }
+
+    /** A derived id takes no storage. It depends on the index, so it could repeat the id of a value that has moved or is replaced. */
+    private boolean canDeriveNextId(String key, List<PropertyValue> values) {
+        return (values.isEmpty() || (isCreated && values.getLast().id() == null)) && !graph.isPropertyInUse(id, key);
     }
 
     private Map<Object, Integer> getSetIndexes(String key, List<PropertyValue> values) {

@@ -18,9 +18,18 @@ public final class StoredVertexProperty<V> implements VertexProperty<V> {
     private final String key;
     private final int originalIndex;
     private final PropertyValue original;
-    private final Object id;
+    private final VertexPropertyIds idSource;
+    private @Nullable Object id;
 
-    StoredVertexProperty(StoredVertex vertex, String key, int index, PropertyValue value, Object id) {
+    /** If {@code id} is null, {@code idSource} gives it at its first use. */
+    StoredVertexProperty(
+            StoredVertex vertex,
+            String key,
+            int index,
+            PropertyValue value,
+            VertexPropertyIds idSource,
+            @Nullable Object id) {
+        this.idSource = idSource;
         this.id = id;
         this.vertex = vertex;
         this.key = key;
@@ -30,7 +39,14 @@ public final class StoredVertexProperty<V> implements VertexProperty<V> {
 
     @Override
     public Object id() {
-        vertex.graph().getFormerPropertyIdCheck().checkId(vertex.getId(), key, id);
+        vertex.graph().getFormerPropertyIdCheck().checkId(idSource, getId());
+        return getId();
+    }
+
+    private Object getId() {
+        if (id == null) {
+            id = idSource.getId(originalIndex, original);
+        }
         return id;
     }
 
@@ -67,7 +83,7 @@ public final class StoredVertexProperty<V> implements VertexProperty<V> {
         List<PropertyValue> values = new ArrayList<>(vertex.readValues(key));
         int index = findIndex(values);
         if (index < 0) {
-            throw new IllegalStateException("VertexProperty with id " + id + " was removed.");
+            throw new IllegalStateException("VertexProperty with id " + getId() + " was removed.");
         }
         PropertyValue current = values.get(index);
         values.set(
@@ -106,7 +122,7 @@ public final class StoredVertexProperty<V> implements VertexProperty<V> {
         List<Object> ids = VertexPropertyIds.listIds(vertex.getId(), key, values);
         for (int index = 0; index < values.size(); index++) {
             PropertyValue candidate = values.get(index);
-            if (candidate.value().equals(original.value()) && ids.get(index).equals(id)) {
+            if (candidate.value().equals(original.value()) && ids.get(index).equals(getId())) {
                 return index;
             }
         }
@@ -117,13 +133,13 @@ public final class StoredVertexProperty<V> implements VertexProperty<V> {
     public boolean equals(@Nullable Object other) {
         // A client can supply one id at several vertices.
         return other instanceof StoredVertexProperty<?> property
-                ? id.equals(property.id) && vertex.equals(property.vertex)
+                ? getId().equals(property.getId()) && vertex.equals(property.vertex)
                 : ElementHelper.areEqual(this, other);
     }
 
     @Override
     public int hashCode() {
-        return id.hashCode();
+        return getId().hashCode();
     }
 
     @Override
