@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs `bench shapes` and `bench features` of one build, and adds their JSON reports to OUTPUT_DIRECTORY for compare_timings.py.
-# Usage: shapes-and-features.sh LAUNCHER OUTPUT_DIRECTORY [BASE_PORT]. The three parts run at once, each on a third of the cores.
+# Usage: shapes-and-features.sh LAUNCHER OUTPUT_DIRECTORY [BASE_PORT]. The three parts run at once, each on a third of the cores, and on at most 8.
 set -euo pipefail
 stratagraph=$1 output_directory=$2 base_port=${3:-18182}
 mkdir -p "$output_directory"
@@ -8,10 +8,11 @@ report_prefix=$output_directory/$(date +%s)
 cluster_directory=$(mktemp -d)
 trap '"$stratagraph" cluster stop --directory "$cluster_directory" >&2; rm -rf "$cluster_directory"' EXIT
 
-core_count=$(($(nproc) / 3 > 8 ? 8 : $(nproc) / 3))
+read -r -a cores <<<"$(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)))')"
+core_count=$((${#cores[@]} >= 24 ? 8 : ${#cores[@]} / 3))
 run_part() {
-  local first_core=$(($1 * core_count))
-  taskset -c "$first_core-$((first_core + core_count - 1))" "$stratagraph" "${@:2}"
+  local part_cores="${cores[*]:$(($1 * core_count)):core_count}"
+  taskset -c "${part_cores// /,}" "$stratagraph" "${@:2}"
 }
 
 run_part 0 cluster start --directory "$cluster_directory" --front 1 --base-port "$base_port" --memory-mib 12000 >&2
