@@ -12,7 +12,7 @@ import java.util.UUID;
 
 /**
  * Selects the JDK's ahead-of-time cache of a node. A node without one records its classes and method profiles, and writes them when it
- * stops. Its later starts then need a fifth less CPU time, and compile a quarter as much again for their first clients.
+ * stops. Its later starts then need a fifth less CPU time, and their first clients cause three quarters less recompilation.
  *
  * <p>It is off unless {@link #DIRECTORY_VARIABLE} is set, because the first stop after each upgrade takes about 10 s longer and runs a second
  * JVM. Turn it on where nodes restart under load; see journal/decisions/ahead-of-time-cache.md.
@@ -23,7 +23,24 @@ public final class AotCache {
     /** The JVM deletes the file with this suffix once it has written the whole cache. */
     private static final String RECORDING_SUFFIX = ".config";
 
+    /** A node that has started creates the file with this suffix. One that exits at a wrong option writes a cache without useful profiles. */
+    private static final String MARKER_SUFFIX = ".started";
+
+    private static final String MARKER_PROPERTY = "stratagraph.aot.marker";
+
     private AotCache() {}
+
+    /** Lets later starts use the cache that this process records, if it records one. */
+    static void markNodeStarted() {
+        String markerFile = System.getProperty(MARKER_PROPERTY);
+        try {
+            if (markerFile != null) {
+                Files.write(Path.of(markerFile), new byte[0]);
+            }
+        } catch (IOException e) {
+            printWarning(Path.of(markerFile), e);
+        }
+    }
 
     /** Returns {@code options}, preceded by those of the cache if the environment names its directory. */
     public static List<String> addOptions(String nodeName, String classPath, List<String> options) {
@@ -36,19 +53,23 @@ public final class AotCache {
         // The name is not validated yet.
         Path nodeDirectory = directory.toAbsolutePath().resolve("node-" + nodeName.replace(File.separatorChar, '_'));
         Path file = nodeDirectory.resolve(computeFingerprint(classPath, options) + ".aot");
-        boolean isComplete = Files.exists(file) && !Files.exists(Path.of(file + RECORDING_SUFFIX));
-        if (!isComplete) {
+        boolean isComplete = Files.exists(file)
+                && Files.exists(Path.of(file + MARKER_SUFFIX))
+                && !Files.exists(Path.of(file + RECORDING_SUFFIX));
+        List<String> allOptions = new ArrayList<>();
+        if (isComplete) {
+            allOptions.add("-XX:AOTCache=" + file);
+        } else {
             try {
                 deleteCaches(Files.createDirectories(nodeDirectory));
             } catch (IOException e) {
-                System.err.printf(
-                        "The node starts without an ahead-of-time cache: cannot use %s=%s: %s%n",
-                        DIRECTORY_VARIABLE, directory, e);
+                printWarning(nodeDirectory, e);
                 return options;
             }
+            allOptions.addAll(
+                    List.of("-XX:AOTCacheOutput=" + file, "-D" + MARKER_PROPERTY + "=" + file + MARKER_SUFFIX));
         }
-        List<String> allOptions = new ArrayList<>(
-                List.of((isComplete ? "-XX:AOTCache=" : "-XX:AOTCacheOutput=") + file, "-Xlog:aot=error"));
+        allOptions.add("-Xlog:aot=error");
         allOptions.addAll(options);
         return allOptions;
     }
@@ -63,9 +84,15 @@ public final class AotCache {
         return UUID.nameUUIDFromBytes(inputs.toString().getBytes(StandardCharsets.UTF_8));
     }
 
+    /** The launcher has no logger. */
+    private static void printWarning(Path path, IOException error) {
+        System.err.printf(
+                "The node gets no ahead-of-time cache: cannot write path=%s in %s: %s%n",
+                path, DIRECTORY_VARIABLE, error);
+    }
+
     private static void deleteCaches(Path nodeDirectory) throws IOException {
-        try (DirectoryStream<Path> files =
-                Files.newDirectoryStream(nodeDirectory, "*.{aot,aot" + RECORDING_SUFFIX + "}")) {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(nodeDirectory, "*.aot*")) {
             for (Path file : files) {
                 Files.delete(file);
             }

@@ -158,6 +158,9 @@ public final class NodeRunCommand implements Callable<Integer> {
         } catch (IllegalArgumentException e) {
             throw new ParameterException(command.commandLine(), e.getMessage(), e);
         }
+        if (!process.hasFailed()) {
+            AotCache.markNodeStarted();
+        }
         String failure = process.waitForFailure();
         if (!failure.equals(Decommission.describeRefusal(name))) {
             throw new CommandException("node=%s is out of service: %s".formatted(name, failure));

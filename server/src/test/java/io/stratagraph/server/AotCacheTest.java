@@ -51,6 +51,15 @@ class AotCacheTest {
     }
 
     @Test
+    void recordsAgainAfterAProcessWhoseNodeDidNotStart() throws IOException {
+        Path file = writeCache("front1", OPTIONS);
+        Files.delete(Path.of(file + ".started"));
+
+        assertThat(createOptions("front1", OPTIONS))
+                .startsWith(OUTPUT_OPTION + file, "-Dstratagraph.aot.marker=" + file + ".started");
+    }
+
+    @Test
     void startsWithoutACacheIfItsDirectoryIsUnusable() throws IOException {
         Files.createFile(directory.resolve("caches"));
 
@@ -65,10 +74,12 @@ class AotCacheTest {
                 options);
     }
 
-    /** Creates the file that the JVM would write at its exit. */
+    /** Creates the files that a node would write at its start and its exit. */
     private Path writeCache(String nodeName, List<String> options) throws IOException {
         String option = createOptions(nodeName, options).getFirst();
         assertThat(option).startsWith(OUTPUT_OPTION);
-        return Files.createFile(Path.of(option.substring(OUTPUT_OPTION.length())));
+        String fileName = option.substring(OUTPUT_OPTION.length());
+        Files.createFile(Path.of(fileName + ".started"));
+        return Files.createFile(Path.of(fileName));
     }
 }
