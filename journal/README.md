@@ -34,6 +34,7 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [partial-failures](decisions/partial-failures.md) | Slow nodes and broken links |
 | [cluster-identity](decisions/cluster-identity.md) | Binding nodes and directories to one cluster |
 | [warm-up](decisions/warm-up.md) | Compiling the request paths before a node is ready |
+| [ahead-of-time-cache](decisions/ahead-of-time-cache.md) | Method profiles from a node's own traffic, for its next starts |
 | [cold-start-retry-storm](decisions/cold-start-retry-storm.md) | Warm-ups that competed with waiting clients, and late refusals |
 | [rolling-upgrades](decisions/rolling-upgrades.md) | Upgrading without a stop |
 | [node-process](decisions/node-process.md) | One entry point and one set of JVM options |

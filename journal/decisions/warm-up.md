@@ -104,10 +104,16 @@ JDK 25 can store the classes and method profiles of a training run, in 83 MB. It
 | Its CPU seconds until then | 59; 57 | 48; 47 |
 | Failed at 7,000/s right after a start of five nodes without a warm-up | 16,563; 25,363 | 18,370; 21,424 |
 
-I had expected the stored profiles to shorten the cold phase under traffic, but it lasted 4 to 7 s either way. Two seconds of a warm-up do not pay for a training run per JDK and build, so no node uses the cache.
+I had expected the stored profiles to shorten the cold phase under traffic, but it lasted 4 to 7 s either way. Two seconds of a warm-up do not pay for a training run per JDK and build, so I left the cache out.
 
 Three more alternating runs of one front server, with the build of the release, agreed. Its warm-up took 18.3, 17.7 and 18.5 s without the cache, and 16.4, 15.5 and 14.3 s with it. Its CPU seconds until then
 were 52.2, 52.7 and 52.9, against 42.3, 42.9 and 42.1. That is a fifth of a start, but no safe default: the file of 85 MB fits only one JDK and class path, so each installation would have to train and store its own.
+A cache that is trained on real traffic gains more, and is [now an option](ahead-of-time-cache.md).
+
+## The private cluster's password
+
+The warm-up hashed its random secret twice with the 600,000 iterations of a password. Samples of the threads showed about 3 s for that, during which no sample request ran. It now uses 20,000.
+A warm-up that clients ended in that time also logged an internal error, because the verification outlasted its loop.
 
 ## Ready, but still compiling
 
