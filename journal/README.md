@@ -198,6 +198,7 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [fault-runs-0.1.0](measurements/fault-runs-0.1.0.md) | The final fault runs of release 0.1.0 |
 | [release-review](measurements/release-review.md) | A review against the contracts of libraries and protocols |
 | [build-checks](decisions/build-checks.md) | Structure checks and parallel tests |
+| [library-updates](decisions/library-updates.md) | Which libraries release 0.4.0 updates, and which it keeps |
 | [fuzzer-differences](measurements/fuzzer-differences.md) | What the query fuzzers still report |
 | [weakened-checks](measurements/weakened-checks.md) | Reviews of changed and loosened tests |
 | [unreproduced-memory-and-clock-risks](decisions/unreproduced-memory-and-clock-risks.md) | Risks of memory and clocks that were not reproduced |
