@@ -143,11 +143,28 @@ The first version changed `max(local)` too, and failed a Gherkin scenario that e
 | --- | --- |
 | Look-ups of computed merges | The fallback caches the owners of a value, and evicts them at each write. The executor caches the *stored* owners in the transaction, where the write set is overlaid anyway, so nothing is evicted. Pairs are cached the same way |
 | A chain of 20,000 steps | Both paths call one step from the next. An iterative driver would need a rewrite of every operator, so a chain of over 200 steps runs on a platform thread with a stack for it |
-| Its time | 50 rows of 20 columns take under a second, and 799 rows about 8 s on an overloaded host. TinkerPop finds each placeholder step by a linear search when it replaces it. Not fixed; injected rows avoid it |
+| Its time | It grew with the square of the length, [for two reasons](#the-time-of-a-long-chain) |
 | Set cardinality | Only with a literal value. The transaction copies a list at each write, which the fallback avoids by queueing writes |
 | `aggregate` | Only where its value does not depend on laziness: at the top level, and in the body of a top-level loop that only `cap` reads afterwards |
 
 Accepting a literal map in `merge()` changed one error message, and failed one Gherkin scenario until that message was restored.
+
+### The time of a long chain
+
+| Cause | Samples of the front server | Change |
+| --- | --- | --- |
+| TinkerPop finds each placeholder step by a linear search when it replaces it | 34% in chains with `fold()` or `property()`, 74% in one of `mergeV()` alone | `StorageStrategy` replaces them by index, instead of `GValueReductionStrategy` |
+| Each `fold()` polls its input again after the end, and the exception passes through all earlier steps | 43%; 1% without `fold()` | The `BudgetStep` before it remembers the end, in a root traversal only |
+
+The first was known, and I expected it to be all. Three alternating runs on 7 reserved cores, with one node per tier; the last row shows the first change by itself:
+
+| Seconds for 20,000 steps (5,000) | Before | After |
+| --- | --- | --- |
+| `V(id).fold().coalesce(...)` with 19 properties | 7.2, 7.1, 6.2 (0.39 to 0.56) | 0.94, 0.95, 0.99 (0.12 to 0.16) |
+| The same with one property | 8.9, 7.4, 8.1 (0.49 to 0.69) | 0.72, 0.77, 0.88 (0.11 to 0.16) |
+| `mergeV()` alone | 8.9, 7.5, 7.4 (0.53 to 0.80) | 1.24, 1.35, 1.38 (0.20 to 0.26) |
+
+Four times the steps still take five to eight times as long. Of what remains, the memory meter's walks over the steps are 42%, and the JVM's own threads, mostly garbage collection, 36%.
 
 ## The size of a side effect
 

@@ -14,6 +14,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.map.ProductStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.UnfoldStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.SackValueStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.AbstractStep;
+import org.apache.tinkerpop.gremlin.process.traversal.util.FastNoSuchElementException;
 import org.jspecify.annotations.Nullable;
 
 /** Passes traversers on unchanged, and charges the request's budget where work or memory can grow without a read. */
@@ -24,10 +25,18 @@ final class BudgetStep extends AbstractStep<Object, Object> implements PassThrou
     private static final int PAIR_BYTES = 64;
 
     private final Consumer<Traverser<?>> charger;
+    private final boolean isInRoot;
+
+    /**
+     * Set only in a root traversal, which gets no further input. Each {@code fold()} of a chain of upserts polls its input again
+     * after the end, and would otherwise pass through all earlier steps.
+     */
+    private boolean hasInputEnded;
 
     private BudgetStep(Traversal.Admin<?, ?> traversal, Consumer<Traverser<?>> charger) {
         super(traversal);
         this.charger = charger;
+        this.isInRoot = traversal.isRoot();
     }
 
     static void insertInto(Traversal.Admin<?, ?> traversal, WorkBudget budget) {
@@ -97,8 +106,18 @@ final class BudgetStep extends AbstractStep<Object, Object> implements PassThrou
 
     @Override
     protected Traverser.Admin<Object> processNextStart() {
+        if (hasInputEnded || !starts.hasNext()) {
+            hasInputEnded = isInRoot;
+            throw FastNoSuchElementException.instance();
+        }
         Traverser.Admin<Object> traverser = starts.next();
         charger.accept(traverser);
         return traverser;
+    }
+
+    @Override
+    public void reset() {
+        super.reset();
+        hasInputEnded = false;
     }
 }

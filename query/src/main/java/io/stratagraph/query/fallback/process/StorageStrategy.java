@@ -20,7 +20,6 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.util.HasContainer;
 import org.apache.tinkerpop.gremlin.process.traversal.strategy.AbstractTraversalStrategy;
 import org.apache.tinkerpop.gremlin.process.traversal.strategy.decoration.ConnectiveStrategy;
 import org.apache.tinkerpop.gremlin.process.traversal.strategy.finalization.ProfileStrategy;
-import org.apache.tinkerpop.gremlin.process.traversal.strategy.optimization.GValueReductionStrategy;
 import org.apache.tinkerpop.gremlin.process.traversal.strategy.verification.StandardVerificationStrategy;
 import org.apache.tinkerpop.gremlin.process.traversal.traverser.TraverserRequirement;
 import org.apache.tinkerpop.gremlin.process.traversal.util.DefaultTraversalStrategies;
@@ -37,7 +36,6 @@ public final class StorageStrategy extends AbstractTraversalStrategy<TraversalSt
             .addStrategies(
                     ConnectiveStrategy.instance(),
                     new BulkingStrategy(),
-                    GValueReductionStrategy.instance(),
                     new StorageStrategy(false),
                     ProfileStrategy.instance(),
                     StandardVerificationStrategy.instance());
@@ -58,12 +56,13 @@ public final class StorageStrategy extends AbstractTraversalStrategy<TraversalSt
         if (!root.isRoot()) {
             return;
         }
+        TraversalHelper.applyTraversalRecursively(StorageStrategy::replacePlaceholders, root);
         TransactionGraph graph = (TransactionGraph) root.getGraph().orElseThrow();
         if (TraversalHelper.anyStepRecursively(StorageStrategy::emitsProperties, root)) {
             graph.trackPropertyUses();
         }
         ValueSemantics.correctPredicates(root);
-        TraversalHelper.applyTraversalRecursively(StorageStrategy::prepareSteps, root);
+        TraversalHelper.applyTraversalRecursively(StorageStrategy::replaceIdTests, root);
         TraversalHelper.applyTraversalRecursively(CountLimiter::limitFinalCount, root);
         boolean hasBulk = Steps.hasRequirement(root, TraverserRequirement.BULK)
                 && !Steps.hasRequirement(root, TraverserRequirement.ONE_BULK);
@@ -97,12 +96,19 @@ public final class StorageStrategy extends AbstractTraversalStrategy<TraversalSt
                         && map.getReturnType().forProperties());
     }
 
-    @SuppressWarnings("rawtypes")
-    private static void prepareSteps(Traversal.Admin<?, ?> traversal) {
-        for (Step step : List.copyOf(traversal.getSteps())) {
-            if (step instanceof GValueHolder<?, ?> placeholder) {
-                placeholder.reduce();
+    /** Like TinkerPop's {@code GValueReductionStrategy}, which finds each step by a linear search. A request has no variables to resolve. */
+    private static void replacePlaceholders(Traversal.Admin<?, ?> traversal) {
+        for (int index = 0; index < traversal.getSteps().size(); index++) {
+            if (traversal.getSteps().get(index) instanceof GValueHolder<?, ?> placeholder) {
+                Step<?, ?> step = placeholder.asConcreteStep();
+                traversal.removeStep(index).addStep(index, step);
             }
+        }
+    }
+
+    @SuppressWarnings("rawtypes")
+    private static void replaceIdTests(Traversal.Admin<?, ?> traversal) {
+        for (Step step : List.copyOf(traversal.getSteps())) {
             if (step instanceof HasStep<?> has) {
                 for (HasContainer container : List.copyOf(has.getHasContainers())) {
                     has.removeHasContainer(container);
