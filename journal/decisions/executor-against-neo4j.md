@@ -117,7 +117,36 @@ figures do not compare with those above. No operation failed, and compilation to
 | All tiers | 38.8 | 13.2 | 2.6 | 2.5 | 2.1 |
 | Neo4j | 30.4 | 8.0 | 4.3 | 2.4 | 1.5 |
 
-CR8 and CR5 are still the costliest, and were not profiled again.
+### Profile of the wide mix
+
+Commit 53d263da ran the wide mix with 32 clients on the full graph (5.6 million edges), with one front server, three storage replicas and 7,000 MiB. Servers and clients shared 4 cores of a busy host. After 60 s of warm-up,
+async-profiler took 10,512 samples of all nodes in one run of 20 s, at 1,661 operations/s per core.
+
+| Work | Share of all samples |
+| --- | --- |
+| Storage: reading and encoding edges from its cache | 15% |
+| Storage: RocksDB iterators, as for lists beyond the cached 256 edges | 9% |
+| Storage: Raft, applying and writing back; log syncs | 8%; 6% |
+| Front: operators, with the encoding of results | 19% |
+| Front: requests, templates, timestamps, calls to storage and their responses | 15% |
+| Storage: frames, dispatch and thread hand-offs | 12% |
+| Socket calls of all nodes | 12% |
+| Garbage collection and compilation | 4% |
+
+| Wide case, 16 clients, one pass | CR8 | CR5 | CR1 | CR3 | CR2 | SR6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| CPU ms of all tiers | 16.2 | 11.8 | 3.9 | 2.9 | 2.0 | 0.9 |
+| Operations of the mix | 0.5% | 0.3% | 2.1% | 1.1% | 0.6% | 10% |
+| CPU ms per 100 operations of the mix, of about 60 | 8 | 4 | 8 | 3 | 1 | 9 |
+
+**No query has a plain cause, so none was tuned.** I expected CR8 to decide the mix, but without it the ratio would rise by only 15%. It returns up to 19,000 rows. In a profile of the front server with CR8 alone, garbage collection
+has 14%, calls through interfaces 7%, and no method over 5%: step labels 4.7%, sort comparisons 3.7%, GraphBinary 3.6%, measuring edges 3.3%. The plans of CR1, CR5, CR8, SR2, SR3 and SR6 push their time windows and limits to storage.
+
+| Not built | At most |
+| --- | --- |
+| Columns of edge properties instead of rows of objects | Half of the operators, 10% |
+| A cache of long lists by time range | 9%, for more memory |
+| Fewer messages per request with few clients | Frames, calls and sockets are 39%, and shrink with the load: the narrow mix gains about 40% from 32 to 128 clients |
 
 ## Against release 0.1.0
 
