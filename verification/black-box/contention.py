@@ -171,6 +171,8 @@ class UpsertWorkload(Workload):
         ("V().has('member','group','KEY').has('slot',1)", "addV('member').property('group','KEY').property('slot',1)"),
         ("E().has('sent','ref','KEY')", "V('OWN').addE('sent').to(V('OWN')).property('ref','KEY')"),
         ("E().has('sent','group','KEY').has('amount',gt(0))", "V('OWN').addE('sent').to(V('OWN')).property('group','KEY').property('amount',1)"),
+        ("inject('KEY').as('r').E().hasLabel('sent').where(eq('r')).by('ref').by()", "V('OWN').addE('sent').to(V('OWN')).property('ref','KEY')"),
+        ("E().hasLabel('sent').or(has('ref','KEY'),has('group','KEY').has('amount',1))", "V('OWN').outE('sent').property('amount',1)"),
         ("V('KEY')", "addV('member').property(T.id,'KEY')"),
         ("V().has('member','group','KEY').has('a',1).has('b',1)", "V('OWN').property('a',1)"),
         ("E().has('sent','group','KEY').has('amount',1)", "V('OWN').outE('sent').property('amount',1)"),

@@ -24,12 +24,14 @@ from groups import GroupWorkload
 from keys import KeyWorkload
 from lifecycle import ExpiryWorkload, FilterWorkload, RegisterWorkload
 from ranges import RangeWorkload
+from thresholds import ThresholdWorkload
 from workload import Environment, Workload, print_summary, start_workloads
 
 WORKLOADS: dict[str, type[Workload]] = {"groups": GroupWorkload, "components": ComponentWorkload, "counters": CounterWorkload,
                                         "upserts": UpsertWorkload, "filters": FilterWorkload, "expiry": ExpiryWorkload,
                                         "registers": RegisterWorkload, "differential": DifferentialWorkload,
-                                        "edge_counts": EdgeCountWorkload, "keys": KeyWorkload, "ranges": RangeWorkload}
+                                        "edge_counts": EdgeCountWorkload, "keys": KeyWorkload, "ranges": RangeWorkload,
+                                        "thresholds": ThresholdWorkload}
 DEFAULT_FAULTS = ("kill,kill,terminate,pause,stutter,isolate,cut_links,drop_responses,cut_power,cut_all_power,empty_disk,old_disk,"
                   "overload,hide_failover,change_schema,drop_hub,split")
 NAMESPACE_VARIABLE = "STRATAGRAPH_BLACK_BOX_PID"
