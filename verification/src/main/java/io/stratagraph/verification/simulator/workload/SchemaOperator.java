@@ -6,6 +6,7 @@ import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.schema.FeedConfig;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.model.schema.Schema;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.admin.ApplyOptions;
 import io.stratagraph.verification.simulator.cluster.OperatorClient;
@@ -22,6 +23,7 @@ public final class SchemaOperator {
     private final OperatorClient client;
     private final RandomGenerator random;
     private CompletableFuture<?> lastChange = CompletableFuture.completedFuture(null);
+    private SchemaSpec lastSpec = new SchemaSpec(List.of(), List.of());
     private @Nullable FeedConfig feed;
 
     public SchemaOperator(SimulatedCluster cluster) {
@@ -60,6 +62,13 @@ public final class SchemaOperator {
         applySchema(new SchemaSpec(indexes, random.nextBoolean() ? Accounts.SCHEMA.edgeOrders() : List.of()));
     }
 
+    /** Applies the last schema again if a lost majority has left an index of {@code recoveredSchema} unfinished, as docs/recovery.md instructs. */
+    public void resumeLostBuild(Schema recoveredSchema) {
+        if (isIdle() && recoveredSchema.indexes().stream().anyMatch(IndexDefinition::isBuilding)) {
+            applySchema(lastSpec);
+        }
+    }
+
     /** Gives the later changes {@code newFeed}. */
     public void setFeed(@Nullable FeedConfig newFeed) {
         feed = newFeed;
@@ -72,6 +81,7 @@ public final class SchemaOperator {
     /** Applies {@code spec} after the earlier changes, and completes when those of its indexes that the feature version allows are ready. */
     public CompletableFuture<?> applySchema(SchemaSpec spec) {
         FeedConfig requestedFeed = feed;
+        lastSpec = spec;
         lastChange = lastChange
                 .thenCompose(ignored -> client.callWithRetries(front -> new SchemaStore(front.view())
                         .apply(
