@@ -53,6 +53,8 @@ run_traffic() {
     + " stolen_percent=\(.resources.host.stolen_percent * 10 | round / 10)"' "$results/$1.json"
 }
 
+has_pending_split() { run_client cluster status --json | jq -e 'any(.attention[]; test("split"))' >/dev/null; }
+
 # The nodes start together, as on separate machines.
 grow_cluster() {
   local traffic_pid launcher_pids=()
@@ -66,6 +68,9 @@ grow_cluster() {
   for pid in "${launcher_pids[@]}"; do wait "$pid"; done
   pin_nodes
   wait "$traffic_pid"
+  if has_pending_split; then echo "$mode: the splits outlasted the traffic of GROWTH_SECONDS=$growth_seconds"; fi
+  local deadline_seconds=$((SECONDS + growth_seconds))
+  while [ "$SECONDS" -lt "$deadline_seconds" ] && has_pending_split; do sleep 1; done
   grep -ohE 'has copied keyCount.*|after frozenMillis.*|is cancelled.*' "$cluster"/logs/storage*.log | sed "s/^/$mode split: /" || true
 }
 
