@@ -163,6 +163,7 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [performance-0.1.0](measurements/performance-0.1.0.md) | Every benchmark run of release 0.1.0 |
 | [release-check-0.3.0](measurements/release-check-0.3.0.md) | The release check of 0.3.0 |
 | [release-check-0.4.0](measurements/release-check-0.4.0.md) | The upgrades and old bugs in the release check of 0.4.0 |
+| [final-check-0.4.0](measurements/final-check-0.4.0.md) | The deliberate bugs, named scenarios, remaining old bugs and last changes of 0.4.0 |
 | [performance-0.3.0](measurements/performance-0.3.0.md) | What the fixes of release 0.3.0 cost |
 | [boundedness](measurements/boundedness.md) | What grows during an hour of load |
 | [figures-of-earlier-releases](measurements/figures-of-earlier-releases.md) | What the manual reported for releases 0.1.0 to 0.3.0 |

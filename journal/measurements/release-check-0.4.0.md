@@ -9,7 +9,7 @@ Unless a row says otherwise, each ran once on 8c5123ee. The pacing of splits and
 | --- | --- |
 | `bin/fault-run --upgrade-from` the real 2bbef676, with TLS, the default warm-up, 7 nodes and 100,000 edges | Passes. 21 restarts forward, back and forward, then the finalization: 341,847 operations without a violation. A second round with 8 faults has 72,724 more. Both backups restore, and `bench run` has no wrong answer |
 | `verification/black-box/run.py --upgrade-from`, on 7e9a4ad0, with 8 workloads. Then a power cut of all nodes, a kill and three splits | Clean, with 59,827 successful requests |
-| `StoredDataTest`, 11 cases | 9 pass. The cluster of 0.4.0 never became ready, which was [a bug](../bugs/storage/late-response-loses-address.md). On that of 0.1.0, `graph verify` could not read one of 18 replicas in 30 s, and found no difference in the rest; its cause is unknown |
+| `StoredDataTest`, 11 cases | 9 pass. The cluster of 0.4.0 never became ready, which was [a bug](../bugs/storage/late-response-loses-address.md). On that of 0.1.0, `graph verify` could not read one of 18 replicas in 30 s, and found no difference in the rest; the [final check](final-check-0.4.0.md#the-replica-that-graph-verify-could-not-read) infers its cause |
 | The same after the first fix | 10 pass. The cluster of 0.2.0 timed out, probably by that bug's second path |
 | Its five data directories after the second fix | Pass. So do 200 fresh simulator seeds with the first fix, and 100 with both |
 | The changelog, against the subjects of 329 commits and the differences of the options, metrics and operator pages | One step was incomplete: 0.3.0 does not know `--auto-split`, so it cannot be set before the upgrade |
