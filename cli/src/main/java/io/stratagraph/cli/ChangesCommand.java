@@ -9,6 +9,7 @@ import java.io.PrintWriter;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -72,18 +73,30 @@ final class ChangesCommand {
                 output.printProgress("Following the changes from the present");
             }
             while (true) {
-                out.write(new String(page.lines(), StandardCharsets.US_ASCII));
+                byte[] lines = page.lines();
+                cursor = page.cursor().toString();
+                since = lines.length > 0 ? null : since;
+                boolean isLast = stopsAtCurrent && page.cursor().version().compareTo(end.version()) >= 0;
+                // The output of one page overlaps the request for the next.
+                CompletableFuture<Void> printed = CompletableFuture.runAsync(() -> printLines(out, lines));
+                try {
+                    page = isLast ? page : fetchPage(servers, stopsAtCurrent ? 0 : WAIT_SECONDS);
+                } finally {
+                    printed.join();
+                }
                 if (out.checkError()) {
                     return 1;
                 }
-                cursor = page.cursor().toString();
-                since = page.lines().length > 0 ? null : since;
-                if (stopsAtCurrent && page.cursor().version().compareTo(end.version()) >= 0) {
+                if (isLast) {
                     output.printProgress("Current at cursor=" + cursor);
                     return 0;
                 }
-                page = fetchPage(servers, stopsAtCurrent ? 0 : WAIT_SECONDS);
             }
+        }
+
+        private static void printLines(PrintWriter out, byte[] lines) {
+            out.write(new String(lines, StandardCharsets.US_ASCII));
+            out.flush();
         }
 
         private ChangesResponse fetchPage(FeedConnection servers, int waitSeconds) {

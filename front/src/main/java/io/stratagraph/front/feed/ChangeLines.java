@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Date;
 import java.util.HexFormat;
@@ -33,8 +34,17 @@ final class ChangeLines {
     private static final DateTimeFormatter TIME_FORMAT =
             new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 
+    /** A page is divided into at most this many slices, which are formatted concurrently. */
+    private static final int MAX_SLICE_COUNT = 4;
+
+    private static final int MIN_SLICE_TRANSACTIONS = 256;
+
+    /** The lines of consecutive transactions, and the cursor after the last transaction that was examined. */
+    record Slice(byte[] bytes, int lineCount, FeedCursor cursor) {}
+
     private final ChangesQuery query;
-    private final ByteArrayBuilder output = new ByteArrayBuilder();
+    private final List<byte[]> sliceBytes = new ArrayList<>();
+    private int byteCount;
     private int lineCount;
 
     ChangeLines(ChangesQuery query) {
@@ -46,36 +56,69 @@ final class ChangeLines {
     }
 
     int getByteCount() {
-        return output.size();
+        return byteCount;
     }
 
     byte[] toByteArray() {
-        return output.toByteArray();
+        ByteBuffer joined = ByteBuffer.allocate(byteCount);
+        sliceBytes.forEach(joined::put);
+        return joined.array();
     }
 
-    /** Adds the transactions that the query selects, up to its limit, and returns the cursor after the last one that it examined. */
-    FeedCursor addPage(FeedMerger.Page page) throws IOException {
+    /** Returns consecutive parts of {@code page}, and only one if the query's limit or start time could depend on an earlier part. */
+    List<FeedMerger.Page> dividePage(FeedMerger.Page page) {
+        List<FeedMerger.Transaction> transactions = page.transactions();
+        int size = transactions.size();
+        if (size >= query.limit() - lineCount || (query.since() != null && lineCount == 0)) {
+            return List.of(page);
+        }
+        int sliceSize = Math.max(MIN_SLICE_TRANSACTIONS, Math.ceilDiv(size, MAX_SLICE_COUNT));
+        List<FeedMerger.Page> parts = new ArrayList<>();
+        for (int start = 0; start < size; start += sliceSize) {
+            List<FeedMerger.Transaction> part = transactions.subList(start, Math.min(size, start + sliceSize));
+            FeedCursor cursor = start + sliceSize < size ? page.getCursorAfter(part.getLast()) : page.cursor();
+            parts.add(new FeedMerger.Page(part, cursor, page.current()));
+        }
+        return parts;
+    }
+
+    /** Formats the transactions that the query selects, up to its limit. Calls may be concurrent with each other. */
+    Slice formatSlice(FeedMerger.Page part) throws IOException {
+        ByteArrayBuilder output = new ByteArrayBuilder();
+        FeedCursor endCursor = part.cursor();
+        int totalLineCount = lineCount;
         try (JsonGenerator json = FACTORY.createGenerator(output)) {
-            for (FeedMerger.Transaction transaction : page.transactions()) {
+            for (FeedMerger.Transaction transaction : part.transactions()) {
                 TransactionChanges decoded = TransactionChanges.decodeRecords(transaction.records());
                 List<ElementChange> changes = query.labels().isEmpty()
                         ? decoded.changes()
                         : decoded.changes().stream()
                                 .filter(change -> query.labels().contains(change.label()))
                                 .toList();
-                boolean isEarly = lineCount == 0
+                boolean isEarly = totalLineCount == 0
                         && query.since() != null
                         && decoded.epochMillis() < query.since().toEpochMilli();
                 if (!changes.isEmpty() && !isEarly) {
-                    FeedCursor cursor = page.getCursorAfter(transaction);
+                    FeedCursor cursor = part.getCursorAfter(transaction);
                     writeLine(json, cursor, decoded, changes);
-                    if (++lineCount == query.limit()) {
-                        return cursor;
+                    if (++totalLineCount == query.limit()) {
+                        endCursor = cursor;
+                        break;
                     }
                 }
             }
         }
-        return page.cursor();
+        return new Slice(output.toByteArray(), totalLineCount - lineCount, endCursor);
+    }
+
+    /** Adds the slices of one page, in order, and returns the cursor after them. */
+    FeedCursor addSlices(List<Slice> slices) {
+        for (Slice slice : slices) {
+            sliceBytes.add(slice.bytes);
+            byteCount += slice.bytes.length;
+            lineCount += slice.lineCount;
+        }
+        return slices.getLast().cursor;
     }
 
     private static void writeLine(

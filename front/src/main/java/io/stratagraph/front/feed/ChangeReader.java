@@ -8,6 +8,7 @@ import io.stratagraph.protocol.feed.FeedCursor;
 import io.stratagraph.protocol.feed.FeedMerger;
 import io.stratagraph.protocol.feed.FeedRecord;
 import io.stratagraph.runtime.EventLoop;
+import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.work.RequestContext;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
@@ -96,7 +97,10 @@ public final class ChangeReader {
         reserveMemory(page);
         CompletableFuture<FeedCursor> added = page.transactions().isEmpty()
                 ? CompletableFuture.completedFuture(page.cursor())
-                : loop.runInBackground(() -> lines.addPage(page));
+                : Futures.collectAll(lines.dividePage(page).stream()
+                                .map(part -> loop.runInBackground(() -> lines.formatSlice(part)))
+                                .toList())
+                        .thenApply(lines::addSlices);
         return added.thenAccept(cursor -> {
             if (isFinished(cursor, current)) {
                 response.complete(new ChangesResponse(cursor, current, lines.toByteArray()));

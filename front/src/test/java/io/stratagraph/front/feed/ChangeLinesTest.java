@@ -18,16 +18,19 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class ChangeLinesTest {
@@ -84,19 +87,51 @@ class ChangeLinesTest {
                 .contains("\"properties\":{\"key\":[1,2]},\"meta_properties\":{\"key\":[{},{\"source\":\"app\"}]}");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "limit=1001, 4, 1000",
+        "limit=1000, 1, 1000",
+        "limit=600, 1, 600",
+        "limit=1001&since=1970-01-01T00:00:00.5Z, 1, 501"
+    })
+    void slicesGiveTheLinesAndTheCursorOfTheWholePage(String queryString, int expectedSliceCount, int expectedLineCount)
+            throws IOException {
+        FeedMerger.Page page = createPage(LongStream.rangeClosed(1, 1000)
+                .mapToObj(index -> createTransaction(new Version(5, index), index, PropertyValue.of(index)))
+                .toList());
+        ChangeLines lines = new ChangeLines(ChangesQuery.parse(queryString));
+        ChangeLines.Slice expected = lines.formatSlice(page);
+        List<ChangeLines.Slice> slices = new ArrayList<>();
+        for (FeedMerger.Page part : lines.dividePage(page)) {
+            slices.add(lines.formatSlice(part));
+        }
+
+        assertThat(slices).hasSize(expectedSliceCount);
+        assertThat(lines.addSlices(slices)).isEqualTo(expected.cursor());
+        assertThat(lines.toByteArray()).isEqualTo(expected.bytes());
+        assertThat(lines.getLineCount()).isEqualTo(expectedLineCount);
+    }
+
     private static String formatWrite(PropertyValue... values) throws IOException {
+        FeedMerger.Page page = createPage(List.of(createTransaction(new Version(5, 10), 1000, values)));
+        return new String(
+                new ChangeLines(ChangesQuery.parse("")).formatSlice(page).bytes(), StandardCharsets.US_ASCII);
+    }
+
+    private static FeedMerger.Page createPage(List<FeedMerger.Transaction> transactions) {
+        FeedCursor cursor = new FeedCursor(7, Version.getLastAt(6));
+        return new FeedMerger.Page(transactions, cursor, cursor);
+    }
+
+    private static FeedMerger.Transaction createTransaction(
+            Version version, long epochMillis, PropertyValue... values) {
         List<Mutation> mutations = List.of(new Mutation.SetProperty(VERTEX, "key", List.of(values)));
-        Version version = new Version(5, 10);
         FeedRecord record = new FeedRecord(
                 version,
                 1,
                 List.of(
                         PrepareRecord.MUTATIONS_CODEC.toBytes(mutations),
-                        new CommitOrigin("ops", 1000, Map.of(VERTEX, "card")).encodeForShare(mutations)));
-        FeedCursor cursor = new FeedCursor(7, Version.getLastAt(6));
-        ChangeLines lines = new ChangeLines(ChangesQuery.parse(""));
-        lines.addPage(
-                new FeedMerger.Page(List.of(new FeedMerger.Transaction(version, List.of(record))), cursor, cursor));
-        return new String(lines.toByteArray(), StandardCharsets.US_ASCII);
+                        new CommitOrigin("ops", epochMillis, Map.of(VERTEX, "card")).encodeForShare(mutations)));
+        return new FeedMerger.Transaction(version, List.of(record));
     }
 }
