@@ -25,8 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,12 +42,21 @@ final class PairSeekStep implements WindowOperator.Step {
     /** Each other end takes a read of its own. With more of them, a read-only window seeks only in the lists that exceed one page. */
     private static final int MAX_END_COUNT = 16;
 
+    private interface RowEnds {
+        /** See {@link PairSeekStep#findEnds}. */
+        @Nullable
+        Set<ElementId> findEnds(int row);
+    }
+
     private final Scope scope;
     private final Expand node;
     private final ExpandStep wholeLists;
     private final AdjacencyReader adjacency;
     private final EdgeTest laterFilters;
     private int maxWindowSize = TraverserBatch.MAX_SIZE;
+
+    /** After a window with many ends, later ones evaluate their ends only once a list exceeds a page. */
+    private boolean hadManyEnds;
 
     PairSeekStep(Scope scope, Expand node) {
         this.scope = scope;
@@ -97,31 +105,40 @@ final class PairSeekStep implements WindowOperator.Step {
 
     @Override
     public Operator openWindow(TraverserBatch window) {
-        if (IntStream.range(0, window.size()).anyMatch(row -> window.findVertexId(row) == null)) {
+        List<ElementId> ids = window.findVertexIds();
+        if (ids == null) {
             return wholeLists.openWindow(window);
         }
+        if (hadManyEnds && limitsEnds(window)) {
+            return openShortLists(window, ids, null);
+        }
+        return continueWithEnds(window, endsOfRow -> openLists(window, ids, endsOfRow));
+    }
+
+    private boolean limitsEnds(TraverserBatch window) {
+        return scope.context.transaction.isReadOnly() && window.size() > MAX_END_COUNT;
+    }
+
+    private Operator continueWithEnds(TraverserBatch window, Function<RowEnds, Operator> continuation) {
         LookupOperands operands = new LookupOperands(
                 scope, node.endConditions().stream().map(EndCondition::operand).toList(), window);
         CompletableFuture<List<Optional<Set<ElementId>>>> fixedEnds = scope.context.watchFuture(Futures.collectAll(
                 node.endConditions().stream().map(this::findFixedEnds).toList()));
-        return Operator.defer(_ -> {
-            if (!operands.poll() || !fixedEnds.isDone()) {
-                return null;
-            }
-            List<Optional<Set<ElementId>>> knownEnds = fixedEnds.join();
-            return openLists(window, row -> findEnds(window, row, operands, knownEnds));
-        });
+        return Operator.defer(_ -> operands.poll() && fixedEnds.isDone()
+                ? continuation.apply(row -> findEnds(window, row, operands, fixedEnds.join()))
+                : null);
     }
 
-    private Operator openLists(TraverserBatch window, IntFunction<@Nullable Set<ElementId>> endsOfRow) {
-        boolean limitsEnds = scope.context.transaction.isReadOnly() && window.size() > MAX_END_COUNT;
+    private Operator openLists(TraverserBatch window, List<ElementId> ids, RowEnds endsOfRow) {
+        boolean limitsEnds = limitsEnds(window);
         List<@Nullable Set<ElementId>> ends = new ArrayList<>();
         Set<ElementId> distinctEnds = new HashSet<>();
         for (int row = 0; row < window.size(); row++) {
-            Set<ElementId> rowEnds = endsOfRow.apply(row);
+            Set<ElementId> rowEnds = endsOfRow.findEnds(row);
             ends.add(rowEnds);
             if (limitsEnds && rowEnds != null && distinctEnds.addAll(rowEnds) && distinctEnds.size() > MAX_END_COUNT) {
-                return emitLists(window, readShortLists(window, endsOfRow));
+                hadManyEnds = true;
+                return openShortLists(window, ids, endsOfRow);
             }
         }
         return ends.stream().allMatch(Objects::isNull)
@@ -171,30 +188,37 @@ final class PairSeekStep implements WindowOperator.Step {
         return ends;
     }
 
-    /** Like {@link #readLists}, with all edges of each list that fits in a page. */
-    private CompletableFuture<List<Page<Object>>> readShortLists(
-            TraverserBatch window, IntFunction<@Nullable Set<ElementId>> endsOfRow) {
-        List<ElementId> ids = IntStream.range(0, window.size())
-                .mapToObj(row -> Objects.requireNonNull(window.findVertexId(row)))
-                .toList();
-        return Futures.collectAll(node.queries().stream()
-                        .map(query -> readPages(ids, query, null))
-                        .toList())
-                .thenApply(pagesByDirection -> {
-                    List<Page<Object>> lists = new ArrayList<>(ids.size() * pagesByDirection.size());
-                    for (int row = 0; row < ids.size(); row++) {
-                        for (int direction = 0; direction < pagesByDirection.size(); direction++) {
-                            Page<Object> page = pagesByDirection.get(direction).get(row);
-                            Set<ElementId> rowEnds = page.hasNext() ? endsOfRow.apply(row) : null;
-                            lists.add(
-                                    rowEnds != null
-                                            ? deferPairs(
-                                                    ids.get(row), node.queries().get(direction), rowEnds)
-                                            : page);
-                        }
-                    }
-                    return lists;
-                });
+    /** Emits all edges of each list that fits in a page, and seeks in the others. {@code knownEnds} is null if they have not been evaluated. */
+    private Operator openShortLists(TraverserBatch window, List<ElementId> ids, @Nullable RowEnds knownEnds) {
+        CompletableFuture<List<List<Page<Object>>>> read = Futures.collectAll(node.queries().stream()
+                .map(query -> readPages(ids, query, null))
+                .toList());
+        return scope.context.continueAfter(read, pagesByDirection -> {
+            Function<RowEnds, Operator> emitter = endsOfRow -> emitLists(
+                    window, CompletableFuture.completedFuture(replaceLongLists(ids, pagesByDirection, endsOfRow)));
+            if (knownEnds != null) {
+                return emitter.apply(knownEnds);
+            }
+            hadManyEnds =
+                    pagesByDirection.stream().allMatch(pages -> pages.stream().noneMatch(Page::hasNext));
+            return hadManyEnds ? emitter.apply(_ -> null) : continueWithEnds(window, emitter);
+        });
+    }
+
+    private List<Page<Object>> replaceLongLists(
+            List<ElementId> ids, List<List<Page<Object>>> pagesByDirection, RowEnds endsOfRow) {
+        List<Page<Object>> lists = new ArrayList<>(ids.size() * pagesByDirection.size());
+        for (int row = 0; row < ids.size(); row++) {
+            for (int direction = 0; direction < pagesByDirection.size(); direction++) {
+                Page<Object> page = pagesByDirection.get(direction).get(row);
+                Set<ElementId> rowEnds = page.hasNext() ? endsOfRow.findEnds(row) : null;
+                lists.add(
+                        rowEnds == null
+                                ? page
+                                : deferPairs(ids.get(row), node.queries().get(direction), rowEnds));
+            }
+        }
+        return lists;
     }
 
     private Page<Object> deferPairs(ElementId id, AdjacencyQuery query, Set<ElementId> ends) {

@@ -326,6 +326,20 @@ class AccessPathCostTest {
                 "V(0).inE('paid').where(outV().hasId(888))");
     }
 
+    /** The last 10 rows move to the hub, after windows with many ends and only short lists. Its list has 12,003 edges. */
+    @Test
+    void seeksAtAHubAfterWindowsOfShortLists() {
+        String rows =
+                "A.has('time', gt(0)).order().by('time').as('a').coalesce(has('time', lt(11990000)), out('paid'))";
+        String steps = rows + ".where(in('paid').as('a')).select('a').id()";
+
+        assertThat(runSteps(steps).results())
+                .containsExactlyElementsOf(
+                        LongStream.range(11_990, 12_000).boxed().toList());
+        assertThat(countKeyReads(steps))
+                .isLessThan(countKeyReads(rows + ".local(in('paid').limit(1))") + ACCOUNT_COUNT / 2);
+    }
+
     /** A vertex with the integer 0 would have precedence over those with 0.0, and an index does not tell them apart. */
     @Test
     void readsTheTiesOfAnExtremumThatAnotherTypeCanRepresent() {
