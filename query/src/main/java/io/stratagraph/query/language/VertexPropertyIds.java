@@ -38,6 +38,14 @@ public final class VertexPropertyIds {
     /** What precedes the index in a derived id. Null until the first use, because most requests read no id. */
     private @Nullable String derivedIdPrefix;
 
+    /** Is set with {@code derivedIdPrefix}. */
+    private long hashBase;
+
+    /** Spares {@link #findHashedId} the parsing of the id that was just derived. */
+    private @Nullable String lastDerivedId;
+
+    private long lastDerivedIndex;
+
     public VertexPropertyIds(ElementId vertex, String key) {
         this.vertex = vertex;
         this.key = key;
@@ -45,9 +53,11 @@ public final class VertexPropertyIds {
 
     private String getDerivedIdPrefix() {
         if (derivedIdPrefix == null) {
-            ByteWriter parts = new ByteWriter();
+            byte[] keyBytes = key.getBytes(StandardCharsets.UTF_8);
+            hashBase = vertex.getHash() + Slots.hash(keyBytes, 0, keyBytes.length);
+            ByteWriter parts = new ByteWriter(vertex.getByteCount() + keyBytes.length + 2 * Long.BYTES);
             vertex.writeTo(parts);
-            parts.writeString(key);
+            parts.writeBytes(keyBytes);
             derivedIdPrefix = PREFIX + ENCODER.encodeToString(parts.toByteArray()) + "~";
         }
         return derivedIdPrefix;
@@ -104,27 +114,33 @@ public final class VertexPropertyIds {
     public Object getId(long index, PropertyValue value) {
         Object storedId = value.id();
         if (storedId instanceof Long number) {
-            long hashBase = computeHashBase();
+            String prefix = getDerivedIdPrefix();
             for (long formerIndex = index; formerIndex <= index + MAX_MOVE_DISTANCE; formerIndex++) {
                 long hash = Slots.hash(hashBase + formerIndex);
                 if (number == hash >>> HASHED_ID_SHIFT || number == hash >>> 1) {
-                    return getDerivedIdPrefix() + formerIndex;
+                    return prefix + formerIndex;
                 }
             }
         }
-        return storedId == null ? getDerivedIdPrefix() + index : storedId;
+        if (storedId != null) {
+            return storedId;
+        }
+        lastDerivedIndex = index;
+        lastDerivedId = getDerivedIdPrefix() + index;
+        return lastDerivedId;
     }
 
     /** Returns the id that release 0.3.0 gave to the property that has {@code id}, or null if {@code id} is not a derived one. */
     public @Nullable Long findHashedId(Object id) {
-        long index = id instanceof String text && text.startsWith(getDerivedIdPrefix())
-                ? NumberUtils.toLong(text.substring(getDerivedIdPrefix().length()), -1)
-                : -1;
-        return index < 0 ? null : Slots.hash(computeHashBase() + index) >>> HASHED_ID_SHIFT;
+        long index = id.equals(lastDerivedId) ? lastDerivedIndex : parseIndex(id);
+        return index < 0 ? null : Slots.hash(hashBase + index) >>> HASHED_ID_SHIFT;
     }
 
-    private long computeHashBase() {
-        byte[] keyBytes = key.getBytes(StandardCharsets.UTF_8);
-        return vertex.getHash() + Slots.hash(keyBytes, 0, keyBytes.length);
+    /** Returns the index in {@code id}, or -1 if it is not a derived one. */
+    private long parseIndex(Object id) {
+        String prefix = getDerivedIdPrefix();
+        return id instanceof String text && text.startsWith(prefix)
+                ? NumberUtils.toLong(text.substring(prefix.length()), -1)
+                : -1;
     }
 }
