@@ -10,12 +10,12 @@ import io.stratagraph.query.plan.value.Values;
 import io.stratagraph.transaction.EdgeTest;
 import io.stratagraph.transaction.GraphReader;
 import io.stratagraph.transaction.read.Page;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -52,9 +52,10 @@ final class AdjacencyReader {
 
     /** Returns the approximate heap size of {@code page}, from that of its first item. */
     static long estimateBytes(Page<Object> page) {
-        return page.items().isEmpty()
+        int itemCount = page.items().size();
+        return itemCount == 0
                 ? 0
-                : page.items().size() * Values.estimateBytes(page.items().getFirst());
+                : itemCount * Values.estimateBytes(page.items().get(0));
     }
 
     void enableCache() {
@@ -85,28 +86,38 @@ final class AdjacencyReader {
         if (cacheBytes > MAX_CACHE_BYTES) {
             clearCache();
         }
-        Map<ElementId, Page<Object>> cache = firstPages.computeIfAbsent(query, _ -> new HashMap<>());
+        Map<ElementId, Page<Object>> cache = firstPages.computeIfAbsent(query, _ -> HashMap.newHashMap(ids.size()));
         List<Page<Object>> pages = new ArrayList<>(ids.size());
-        Map<ElementId, Integer> missingIndexes = new HashMap<>();
+        Object2IntOpenHashMap<ElementId> missingIndexes = new Object2IntOpenHashMap<>(ids.size());
+        missingIndexes.defaultReturnValue(-1);
         List<ElementId> missingIds = new ArrayList<>();
-        for (ElementId id : ids) {
+        // For each of the ids without a cached page, its index in missingIds.
+        int[] readIndexes = new int[ids.size()];
+        for (int index = 0; index < readIndexes.length; index++) {
+            ElementId id = ids.get(index);
             Page<Object> page = cache.get(id);
             pages.add(page);
-            if (page == null && missingIndexes.putIfAbsent(id, missingIds.size()) == null) {
-                missingIds.add(id);
+            if (page == null) {
+                int readIndex = missingIndexes.putIfAbsent(id, missingIds.size());
+                if (readIndex < 0) {
+                    readIndex = missingIds.size();
+                    missingIds.add(id);
+                }
+                readIndexes[index] = readIndex;
             }
         }
         int startVersion = version;
         return readUncached(missingIds, query).thenApply(loaded -> {
-            for (int index = 0; index < pages.size(); index++) {
+            for (int index = 0; index < readIndexes.length; index++) {
                 if (pages.get(index) == null) {
-                    pages.set(index, loaded.get(Objects.requireNonNull(missingIndexes.get(ids.get(index)))));
+                    pages.set(index, loaded.get(readIndexes[index]));
                 }
             }
             long byteCount = 0;
-            for (int index = 0; index < loaded.size() && version == startVersion; index++) {
-                cache.put(missingIds.get(index), loaded.get(index));
-                byteCount += estimateBytes(loaded.get(index)) + LIST_OVERHEAD_BYTES;
+            for (int index = 0; index < missingIds.size() && version == startVersion; index++) {
+                Page<Object> page = loaded.get(index);
+                cache.put(missingIds.get(index), page);
+                byteCount += estimateBytes(page) + LIST_OVERHEAD_BYTES;
             }
             cacheBytes += byteCount;
             memory.accept(byteCount);

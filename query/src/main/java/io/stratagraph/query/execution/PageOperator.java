@@ -89,11 +89,12 @@ final class PageOperator implements Operator {
         Set<Page<Object>> longPages = null;
         long unfinishedCount = 0;
         for (Page<Object> page : pages) {
-            bufferedItemCount += page.items().size();
+            int itemCount = page.items().size();
+            bufferedItemCount += itemCount;
             unfinishedCount += page.hasNext() ? 1 : 0;
             // The rows at one vertex may share a page.
             boolean isCounted = false;
-            if (page.items().size() >= LONG_PAGE_SIZE && pages.size() > 1) {
+            if (itemCount >= LONG_PAGE_SIZE && pages.size() > 1) {
                 longPages = longPages == null ? Collections.newSetFromMap(new IdentityHashMap<>()) : longPages;
                 isCounted = !longPages.add(page);
             }
@@ -111,14 +112,15 @@ final class PageOperator implements Operator {
         long rowCount = demand.getRowCount(window.getInvocation(row));
         if (rowCount > 0) {
             List<Object> items = page.items();
-            int end = Math.min(items.size(), itemIndex + TraverserBatch.MAX_SIZE - output.size());
+            int itemCount = items.size();
+            int end = Math.min(itemCount, itemIndex + TraverserBatch.MAX_SIZE - output.size());
             output.addMoves(window, row, items, itemIndex, end);
             itemIndex = end;
             // Before a limit, the next page is read only after the consumer has seen this one.
             if (page.hasNext() && (rowCount == PlanNode.UNBOUNDED || output.isEmpty())) {
                 readAhead(demand);
             }
-            if (itemIndex < items.size()) {
+            if (itemIndex < itemCount) {
                 return true;
             }
             if (page.hasNext()) {

@@ -7,6 +7,7 @@ import io.stratagraph.query.plan.value.VertexValue;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -178,27 +179,49 @@ public final class TraverserBatch {
 
     /** Adds the results of a step from row {@code index} of {@code source} to the {@code items} in [start, end). */
     public void addMoves(TraverserBatch source, int index, List<?> items, int start, int end) {
-        int invocation = source.getInvocation(index);
-        long bulk = source.getBulk(index);
-        PathNode path = source.getPath(index);
-        Object sack = source.getSack(index);
-        if (invocation == 0 && bulk == 1 && path == null && sack == null && hasOnlyValues()) {
-            if (values.length - size < end - start) {
-                growColumns(Math.max(2 * size, size + end - start));
-            }
-            for (int itemIndex = start; itemIndex < end; itemIndex++) {
-                values[size++] = items.get(itemIndex);
-            }
+        if (start >= end) {
             return;
         }
-        for (int itemIndex = start; itemIndex < end; itemIndex++) {
-            Object item = items.get(itemIndex);
-            if (path == null) {
-                addRow(item, invocation, bulk, null, sack);
-            } else {
-                Object value = item instanceof ElementId id ? new VertexValue(id) : item;
-                addRow(value, invocation, bulk, path.moveTo(value), sack);
+        int firstRow = size;
+        int newSize = size + end - start;
+        if (values.length < newSize) {
+            growColumns(Math.max(2 * size, newSize));
+        }
+        PathNode path = source.getPath(index);
+        setHistory(
+                firstRow,
+                values.length,
+                source.getInvocation(index),
+                source.getBulk(index),
+                path,
+                source.getSack(index));
+        if (path == null) {
+            for (int row = firstRow; row < newSize; row++) {
+                values[row] = items.get(start + row - firstRow);
             }
+        } else {
+            @Nullable PathNode[] pathColumn = Objects.requireNonNull(paths);
+            for (int row = firstRow; row < newSize; row++) {
+                Object item = items.get(start + row - firstRow);
+                Object value = item instanceof ElementId id ? new VertexValue(id) : item;
+                values[row] = value;
+                pathColumn[row] = path.moveTo(value);
+            }
+        }
+        repeatHistory(firstRow, newSize);
+        size = newSize;
+    }
+
+    /** Copies the invocation, bulk and sack of {@code firstRow} to the later rows below {@code endRow}. */
+    private void repeatHistory(int firstRow, int endRow) {
+        if (invocations != null) {
+            Arrays.fill(invocations, firstRow + 1, endRow, invocations[firstRow]);
+        }
+        if (bulks != null) {
+            Arrays.fill(bulks, firstRow + 1, endRow, bulks[firstRow]);
+        }
+        if (sacks != null) {
+            Arrays.fill(sacks, firstRow + 1, endRow, sacks[firstRow]);
         }
     }
 
