@@ -15,6 +15,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.map.UnfoldStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.SackValueStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.AbstractStep;
 import org.apache.tinkerpop.gremlin.process.traversal.util.FastNoSuchElementException;
+import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalHelper;
 import org.jspecify.annotations.Nullable;
 
 /** Passes traversers on unchanged, and charges the request's budget where work or memory can grow without a read. */
@@ -25,32 +26,35 @@ final class BudgetStep extends AbstractStep<Object, Object> implements PassThrou
     private static final int PAIR_BYTES = 64;
 
     private final Consumer<Traverser<?>> charger;
-    private final boolean isInRoot;
+
+    /** A child traversal gets further input, and a {@link RebulkStep} pauses the input of the steps before it. */
+    private final boolean isEndFinal;
 
     /**
-     * Set only in a root traversal, which gets no further input. Each {@code fold()} of a chain of upserts polls its input again
+     * Set only with {@code isEndFinal}. Each {@code fold()} of a chain of upserts polls its input again
      * after the end, and would otherwise pass through all earlier steps.
      */
     private boolean hasInputEnded;
 
-    private BudgetStep(Traversal.Admin<?, ?> traversal, Consumer<Traverser<?>> charger) {
+    private BudgetStep(Traversal.Admin<?, ?> traversal, Consumer<Traverser<?>> charger, boolean isEndFinal) {
         super(traversal);
         this.charger = charger;
-        this.isInRoot = traversal.isRoot();
+        this.isEndFinal = isEndFinal;
     }
 
     static void insertInto(Traversal.Admin<?, ?> traversal, WorkBudget budget) {
+        boolean isEndFinal = traversal.isRoot() && !TraversalHelper.hasStepOfClass(RebulkStep.class, traversal);
         for (int index = traversal.getSteps().size() - 1; index >= 0; index--) {
             Step<?, ?> step = traversal.getSteps().get(index);
-            insertStep(traversal, index + 1, createOutputCharger(step, budget));
-            insertStep(traversal, index, createInputCharger(step, budget));
+            insertStep(traversal, index + 1, createOutputCharger(step, budget), isEndFinal);
+            insertStep(traversal, index, createInputCharger(step, budget), isEndFinal);
         }
     }
 
     private static void insertStep(
-            Traversal.Admin<?, ?> traversal, int index, @Nullable Consumer<Traverser<?>> charger) {
+            Traversal.Admin<?, ?> traversal, int index, @Nullable Consumer<Traverser<?>> charger, boolean isEndFinal) {
         if (charger != null) {
-            traversal.addStep(index, new BudgetStep(traversal, charger));
+            traversal.addStep(index, new BudgetStep(traversal, charger, isEndFinal));
         }
     }
 
@@ -96,7 +100,7 @@ final class BudgetStep extends AbstractStep<Object, Object> implements PassThrou
         Consumer<@Nullable Object> pairCharger = operand ->
                 budget.chargeMemory(inputSize[0] * Values.getItems(operand).size() * PAIR_BYTES);
         for (Traversal.Admin<?, ?> child : product.getLocalChildren()) {
-            insertStep(child, child.getSteps().size(), operand -> pairCharger.accept(operand.get()));
+            insertStep(child, child.getSteps().size(), operand -> pairCharger.accept(operand.get()), false);
         }
         return input -> {
             inputSize[0] = Values.getItems(input.get()).size();
@@ -107,7 +111,7 @@ final class BudgetStep extends AbstractStep<Object, Object> implements PassThrou
     @Override
     protected Traverser.Admin<Object> processNextStart() {
         if (hasInputEnded || !starts.hasNext()) {
-            hasInputEnded = isInRoot;
+            hasInputEnded = isEndFinal;
             throw FastNoSuchElementException.instance();
         }
         Traverser.Admin<Object> traverser = starts.next();
