@@ -93,6 +93,17 @@ class TransactionSessionTest {
         return probes.getLast();
     }
 
+    private WebSocketProbe openConflictingTransaction(String userAgent) throws Exception {
+        Object counter = g.addV().property("n", 0).id().next();
+        WebSocketProbe probe = openProbe(0, userAgent);
+        assertThat(probe.submit(
+                        sessionId,
+                        g.V(counter).has("n", 0).property("n", 1).asAdmin().getBytecode()))
+                .isEqualTo(OK);
+        observer.V(counter).property("n", 2).iterate();
+        return probe;
+    }
+
     private Bytecode createWrite(int number) {
         return g.addV(sessionId).property("number", number).asAdmin().getBytecode();
     }
@@ -349,13 +360,7 @@ class TransactionSessionTest {
     })
     void failsTheCloseOfADriverThatMayIgnoreAFailedCommit(String userAgent, String expectedForCommit, String expected)
             throws Exception {
-        Object counter = g.addV().property("n", 0).id().next();
-        WebSocketProbe probe = openProbe(0, userAgent);
-        assertThat(probe.submit(
-                        sessionId,
-                        g.V(counter).has("n", 0).property("n", 1).asAdmin().getBytecode()))
-                .isEqualTo(OK);
-        observer.V(counter).property("n", 2).iterate();
+        WebSocketProbe probe = openConflictingTransaction(userAgent);
         assertThat(probe.submit(sessionId, COMMIT)).matches(expectedForCommit);
         assertThat(probe.closeSession(sessionId)).matches(expected);
         assertThat(openProbe(1, userAgent).submit(sessionId, COMMIT)).matches(expectedForCommit);
@@ -364,13 +369,7 @@ class TransactionSessionTest {
     /** After a read timeout, the synchronous driver sends its close and reads the commit's error as the response to it. */
     @Test
     void makesTheErrorOfPythonsCommitUnreadableOnceItsCloseHasArrived() throws Exception {
-        Object counter = g.addV().property("n", 0).id().next();
-        WebSocketProbe probe = openProbe(0, PYTHON);
-        assertThat(probe.submit(
-                        sessionId,
-                        g.V(counter).has("n", 0).property("n", 1).asAdmin().getBytecode()))
-                .isEqualTo(OK);
-        observer.V(counter).property("n", 2).iterate();
+        WebSocketProbe probe = openConflictingTransaction(PYTHON);
 
         probe.sendWithClose(sessionId, COMMIT);
 
