@@ -25,6 +25,7 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [write-path-on-storage](decisions/write-path-on-storage.md) | The profile of a write against the roofline |
 | [write-path-round-trips](decisions/write-path-round-trips.md) | A write's profile on all tiers, and the gain of each change |
 | [online-splits](decisions/online-splits.md) | Copying a partition into new Raft groups, with the cluster map as the commit point |
+| [split-pacing](decisions/split-pacing.md) | Why requests failed during growth, and how splits now yield to them |
 
 ## Cluster management
 
@@ -175,7 +176,7 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [simulated-costs](decisions/simulated-costs.md) | Counts that repeat on any host |
 | [lean-request-path](measurements/lean-request-path.md) | The profile of a lane, each change's gain, and one that was reverted |
 | [lane-profile](measurements/lane-profile.md) | The flat profile of a lane, JVM options, and four lanes against one |
-| [growth](measurements/growth.md) | Clusters that grow by concurrent splits, and the requests that fail during the copies |
+| [growth](measurements/growth.md) | Growth from 3 to 12 nodes under load, and the capacity of a grown cluster |
 | [change-feed-cost](measurements/change-feed-cost.md) | CPU, disk, reader latency and catch-up with the change feed on and off |
 | [capacity-of-the-first-changes](measurements/capacity-of-the-first-changes.md) | The joint gain of request templates and the write path over 0.3.0 |
 | [capacity-with-threads-and-the-cache](measurements/capacity-with-threads-and-the-cache.md) | Twice the capacity of 0.3.0, and the cache winning on a small graph |

@@ -74,7 +74,7 @@ A write that meets no split pays one comparison of the split's phase when it is 
 
 ## What remains
 
-- A copy pauses after each page, but still raises the latency of requests wherever the CPU is short.
+- A copy [yields to requests](split-pacing.md), but still raises their latency wherever the CPU is short, as does the first switch.
 - The capacity of a grown cluster with one core per node was compared only by its CPU, and no partition exceeded the memory.
 - A new leader of the source starts the copy again, so a rolling restart cancels it.
 - A node that started with few replicas keeps few loops until it restarts.

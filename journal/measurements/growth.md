@@ -1,9 +1,39 @@
-# Growth with concurrent splits
+# Growth
+
+No run had a wrong answer, and `graph verify` and `index verify` were clean after each. [Split pacing](../decisions/split-pacing.md) explains the failures and the changes.
+
+## 3 nodes and 3 partitions grow to 12 nodes
+
+The runs had 14 reserved cores of a host with 32, whose other cores were busy. The first three storage nodes had one core each, the nine added ones shared seven, and the other nodes and the generator four. Nodes had their warm-up, and clients three retries.
+
+```sh
+STORAGE_CORES=0,1,2,3-9,3-9,3-9,3-9,3-9,3-9,3-9,3-9,3-9 SERVER_CORES=10-13 CLIENT_CORES=10-13 HEAP_MIB=520 EDGES=1000000 GROWTH_SECONDS=205 TRIAL_SECONDS=0 \
+  SHAPE='--front 1 --index 2 --partitions 3 --node-option=--lanes=2' bench/scripts/growth.sh /tmp/growth 18000 grown
+```
+
+**The rate.** In one run before replicated filters were a default, the three nodes served 21,000 and 22,500 operations/s within the standard limits, and 42,187 within a p99 of 100 ms. The search for the standard limits itself ended at 14,531,
+because its first trial, at 15,000, missed with a cold generator. So 18,000 is about 80% of the capacity, and 43% of the saturation.
+
+Every run is listed, in the order of the builds. Unless noted, each ended with 24 partitions and 2 leaderships on every node.
+
+| Build | Operations/s | Failed | Slowest write, ms | Frozen, ms | Thousand keys/s |
+| --- | --- | --- | --- | --- | --- |
+| c55f303c, before the changes | 7,000 | 0 of 910,000 | 1,737 | 76, 328, 34 | 110, 136, 164 |
+| c55f303c | 18,000 | **37,434** of 1,800,000, after the first switch | Timeout | 114, 92, 83 | 106, 115, 141 |
+| All changes but the wait after a switch | 14,000 | 0 of 2,660,000 | 1,384 | 132, 53, 42 | 81, 74, 80 |
+| All changes. The traffic ended during the third copy | 18,000 | 0 of 3,060,000 | 317 | 71, 28 | 89, 104 |
+| 2aee3591 | 18,000 | 0 of 3,690,000 | 1,343 | 212, 46, 37 | 61, 95, 98 |
+| 2aee3591 | 18,000 | **41,827** of 3,690,000, a minute before the first split | Timeout | 149, 52, 23 | 94, 124, 170 |
+
+In that last failure, the user time on the cores of the old storage nodes rose from 19 to 80% for about 10 s at the same rate, and on those of the other nodes from 30 to 93%. The added nodes were in their warm-up, on other cores, and held no partition.
+A test with 240 processes ran on the rest of the host, which is the likely cause but was not isolated. No request failed during the splits of that run.
+
+## Earlier runs, on an overloaded host
 
 Commit dc288bbd, `bench/scripts/growth.sh`, 1,000,000 edges, one front server and two index nodes. The runs had 7 or 14 reserved cores of a host with 32, whose other cores and disk were busy (load 60 to 100).
 Every row is a single run. No run had a wrong answer, and `graph verify` and `index verify` were clean after each growth.
 
-## 3 nodes and 3 partitions grow to 12 nodes
+### Three copies at once
 
 `cluster add` alone, beside 3,000 operations/s with three retries. The three copies ran at once, and heaps were 500 MB. **Requests failed in all three runs.** The first two ended with 24 partitions and 2 leaderships on every node.
 
@@ -24,7 +54,7 @@ A copy has no rate limit, so it takes whatever CPU its nodes have. That is the l
 One remedy was at first not kept: a delay after each page in `TransferDriver.copyPages`, of twice the page's duration and at most 200 ms. It passed the split tests and 120 seeds.
 Its only run had no reserved cores, at a load of 105, and compares with none of the above: the copies took 23 s, and 59,228 of 390,000 requests failed from their start until the traffic ended, just after the switches.
 
-### One split per source node, with pauses
+#### One split per source node, with pauses
 
 That delay is now kept, and automatic splits run together only if their sources share no node. Three nodes thus run one split at a time, and 60 nodes that grow to 120 need four rounds instead of two.
 The two changes were not timed apart. All 15 nodes and the generator ran on 7 cores that other work also used, without the optimizing compiler, at 3,000 operations/s. Single runs, in this order:
@@ -38,7 +68,7 @@ The two changes were not timed apart. All 15 nodes and the generator ran on 7 co
 All three ended with 2 leaderships on every node, no wrong answer and clean verifications. Two further runs, one of each build, were discarded: at a load average above 160, they failed most requests of their warm-up, before any node was added.
 **The host's load differed as much as the builds, so the gain is likely but not established.** It needs alternating runs on a quiet host.
 
-## 3 nodes grown to 9, against 9
+### 3 nodes grown to 9, against 9
 
 Each storage node had one core and one loop, and the other nodes and the generator shared 5 cores. No node had a warm-up.
 
@@ -62,7 +92,7 @@ SERVER_CORES=9-13 CLIENT_CORES=9-13 EDGES=1000000 GROWTH_SECONDS=90 TRIAL_SECOND
 The six splits ran up to three at a time, and the last copy ended 18 s after the first began. The sources were frozen for 32 to 126 ms. Each copied 90,000 to 137,000 keys/s, with a median of 99,000.
 A partition of 125 million edges has 284 million keys, and so takes 48 minutes at the median and 53 at the worst rate, if the rate holds beyond the memory.
 
-## Other checks
+### Other checks
 
 | Check | Commit | Result |
 | --- | --- | --- |
