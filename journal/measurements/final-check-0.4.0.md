@@ -47,6 +47,14 @@ No history had a wrong answer or a lost write. The clusters had two front server
 | `lost_partitions` | 9efb7e9b | **Fails** at a load average of 105: 49% of the reads and 20% of the writes of the other partitions failed |
 | The same at a load average of 56 | d64148a0 | Passes; none failed |
 | `broken_links` | d64148a0 | No request failed after 3 s. One of five cuts **misses** the p99 limit at a load average of 49: it was 8 to 51 ms, and 10 to 17 before |
+| `slow_nodes` | d64148a0 | **Misses** the p99 limit with the delay of 420 ms at a load average of 54: the leaderships moved after 10 s, and the p99 then stayed at 24 to 83 ms, against 28 to 36 before |
+| The same at a load average of 20 | d64148a0 | Passes; the p99 is back after 7, 7 and 9 s, against a limit of 10 |
+| `index_backlog` on 7 reserved cores, with 3 storage nodes | d64148a0 | Passes; 4.2 million updates drain in 6.2 s |
+
+## 240 processes
+
+On 37a3e4c0, with `--memory-mib 64000`, no warm-up and only the first compiler tier, two rounds pass: 4 faults and 14,484 successful requests without a violation. The nodes were ready 38 s after the
+largest fault, which killed all 120 storage nodes. The load average was above 130, on 18 cores.
 
 ## Old bugs
 
@@ -67,7 +75,9 @@ The random queries ran on two clusters of real processes, with and without index
 | `min()` and `max()` (cd6c1e6f) | 3,900 queries over mixed number types | Agree. The sign of a zero and the offset of a date from `min(local)` and `max(local)` still follow the order of the list |
 | `E()` with values of the row (53d263da) | 3,300 reads and writes | Agree |
 | Derived property ids (8c81b3f1) | 3,300 requests on lists | Values agree; ids are distinct and stable |
-| Chains of upserts (abd72365) | 1,300 queries, and 12 fresh seeds of `DifferentialTest` | Agree |
+| Chains of upserts (abd72365) | A review, 1,300 queries, and 12 fresh seeds of `DifferentialTest` | **All missed a wrong answer,** which `QuerySemanticsTest` showed: with a merging sack, a root's input can resume after its end. It is fixed in 8edf6d07 |
+| That fix, pair seeks (2c0b23c8) and paths (95fbfa5f) | Writes between barriers of merging sacks; cycles over several windows, with long lists | Agree |
+| Slices of a feed page (a1f4473d) | 5,600 transactions at 11 limits, with labels, cursors and `changes tail` | Equal those of small pages |
 | Replicated filters by default (cea75ce3) | The workload `thresholds` under 28 faults, on 9efb7e9b: 16,587 comparisons and 8.6 million hits | Clean. It catches `cache-filter-ignore-creation` in 40 s |
 | The same | A load, a restore, expiry, the end and restart of a filter, and old disks in all storage nodes, on 86901116 | Right after each |
 | RocksDB 11.14 (d5377aa1) | The black-box checker from the real 2bbef676 to 9efb7e9b, back, forward and finalized | Clean, with 39,370 successful requests |
