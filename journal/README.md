@@ -115,6 +115,7 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [request-templates](decisions/request-templates.md) | Binding plans from the bytes of recurring requests |
 | [id-columns](decisions/id-columns.md) | Columns of ids, encoded rows and filters, and a lane's profile against its floor |
 | [access-paths](decisions/access-paths.md) | Incremental sorts, look-ups by values of the row, index intersection, pair seeks, counting edges and the type of an extremum |
+| [shapes-and-features-against-0.3.0](decisions/shapes-and-features-against-0.3.0.md) | Why list properties, `subgraph` and `triangles` were slower than on 0.3.0 |
 | [composite-and-edge-indexes](decisions/composite-and-edge-indexes.md) | Indexes on several properties and on edges, and the conflicts between components |
 
 ## Clients and commands

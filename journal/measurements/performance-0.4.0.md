@@ -67,7 +67,7 @@ One search each with `--trials 14`, from copies of one loaded cluster, after 4.8
 ## Query shapes and features
 
 These ran on 7 reserved cores of a busy host, where single figures vary by 30% or more. A run on an idle machine was lost to its timeout of 300 s, within which `bench features` ended for 0.3.0 but not for 0.4.0.
-**The goal that no case is over 20% slower than on 0.3.0 is missed.**
+**The goal that no case is over 20% slower than on 0.3.0 is missed.** [Later changes](../decisions/shapes-and-features-against-0.3.0.md) narrowed the gap.
 
 | `bench features`, size 10,000 | 0.3.0, two runs, ms | `f2477a47`, one run, ms |
 | --- | --- | --- |
