@@ -154,7 +154,7 @@ Accepting a literal map in `merge()` changed one error message, and failed one G
 | Cause | Samples of the front server | Change |
 | --- | --- | --- |
 | TinkerPop finds each placeholder step by a linear search when it replaces it | 34% in chains with `fold()` or `property()`, 74% in one of `mergeV()` alone | `StorageStrategy` replaces them by index, instead of `GValueReductionStrategy` |
-| Each `fold()` polls its input again after the end, and the exception passes through all earlier steps | 43%; 1% without `fold()` | The `BudgetStep` before it remembers the end, in a root traversal only |
+| Each `fold()` polls its input again after the end, and the exception passes through all earlier steps | 43%; 1% without `fold()` | The `BudgetStep` before it remembers the end, in a root traversal only. The first version [lost rows](../bugs/query/paused-input-was-taken-for-its-end.md) where an input can pause, which 215,800 differential queries did not show |
 
 The first was known, and I expected it to be all. Three alternating runs on 7 reserved cores, with one node per tier; the last row shows the first change by itself:
 

@@ -102,9 +102,18 @@ columns of edge properties would replace, and long lists, which storage could ca
 
 ## The mixes in release 0.4.0
 
-**The goal of twice Neo4j's operations per core in three runs is missed in all three mixes.** No query was tuned for them. Commit ff8eb859 ran three alternating runs of 8 s, after 100 s of warm-up for each side, on
-`dataset.py --scale 0.5 --seed 42` (2.8 million edges). One front server, three storage replicas and one index node shared 5,000 MiB, and Neo4j had a heap of 2,500 MiB. Servers and clients shared 4 cores of an overloaded host, so these
-figures do not compare with those above. No operation failed, and compilation took up to 6% of the cluster's CPU and 2% of Neo4j's.
+**The goal of twice Neo4j's operations per core in three runs is missed in all three mixes.** The narrow mix with 128 clients reaches it in two of three. `compare.py` ran commit 37a3e4c0 with seed 11 on a machine with 32 cores that
+ran nothing else (1.3% stolen): 5.6 million edges, three alternating runs of 20 s, three replicas against one Neo4j. No operation failed, and compilation took at most 1% of the CPU.
+
+| Mix | Operations/s per core | Neo4j | Ratio | Operations/s in all | Neo4j | p50 of a simple read, ms | Neo4j |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Narrow, 32 clients | 2,025, 2,027, 2,100 | 1,458, 1,466, 1,461 | 1.39, 1.38, 1.44 | 10,085 to 10,390 | 21,925 to 22,364 | 1.8 | 0.8 |
+| Narrow, 128 clients | 2,805, 4,096, 4,336 | 1,648, 1,586, 1,670 | 1.70, 2.58, 2.60 | 23,171 to 24,501 | 26,851 to 28,848 | 3.2 to 3.4 | 1.1 to 1.5 |
+| Wide, 32 clients | 1,333, 1,252, 1,368 | 988, 980, 993 | 1.35, 1.28, 1.38 | 7,133 to 7,652 | 17,939 to 18,111 | 2.2 to 2.4 | 0.9 |
+
+Neo4j has the higher total rate and the lower median latency in every run, on 15 to 18 cores against 5 to 8. The first run with 128 clients took 8.3 cores for the rate that the others had with 5.7. Its cause was not recorded; compactions did that in an earlier series.
+
+An earlier series on commit ff8eb859 had half the graph, runs of 8 s, and 4 cores of an overloaded host for servers and clients together:
 
 | Mix | Operations/s per core | Neo4j | Ratio | Operations/s in all | Neo4j |
 | --- | --- | --- | --- | --- | --- |
@@ -146,7 +155,7 @@ has 14%, calls through interfaces 7%, and no method over 5%: step labels 4.7%, s
 | --- | --- |
 | Columns of edge properties instead of rows of objects | Half of the operators, 10% |
 | A cache of long lists by time range | 9%, for more memory |
-| Fewer messages per request with few clients | Frames, calls and sockets are 39%, and shrink with the load: the narrow mix gains about 40% from 32 to 128 clients |
+| Fewer messages per request with few clients | Frames, calls and sockets are 39%, and shrink with the load: an operation of the narrow mix costs about half as much with 128 clients as with 32 |
 
 ## Against release 0.1.0
 
