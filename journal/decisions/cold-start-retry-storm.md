@@ -54,3 +54,20 @@ One of two front servers was restarted without a warm-up, at 16,000/s on 7 cores
 | The bound and late refusals | 1st: 25,771; 2nd: 38,287; 4th: 38,709; 5th: 57,348 |
 
 Runs at the same position differ little. That cluster was still overloaded after 10 s, so the test says little about one with spare capacity. Without a measured gain, refusals stay immediate.
+
+## The first traffic of a warm cluster
+
+A cluster whose warm-ups had ended still had tens of thousands of retries in some starts at 26,044/s. Samples of every thread showed why. For 4 s, all 14 cores were busy: six in the optimizing compilers,
+three in reads that missed the storage nodes' empty caches, and two in the cold generator. But the lanes had begun to shed before that, 0.3 s after their first request. A lane that has completed under 400 requests by then looks
+as slow as one without a warm-up, so admission ended its cold phase.
+
+After a complete warm-up, a lane's rate now includes a credit of 2,048 requests instead of 128, and its backlog may reach 8,192 instead of 4,096.
+
+| Retries in the first traffic of a new cluster, 14 cores | Runs, not alternated |
+| --- | --- |
+| Before | 73,982; 73,127; 0; 0; 0; 61,889; 37,002 |
+| After | AFTER |
+
+**Cost.** A real overload right after a start has a queue of up to about 2 s before it is shed. In the queue model, my first version stayed at that delay, because the cold phase resumed whenever the limit held the backlog at 8,192. That backlog now ends the phase.
+
+A lower priority for the compilers' threads was not built: after a restart of all nodes, the outage lasts until they are done. The [ahead-of-time cache](ahead-of-time-cache.md) removes most of the compilation instead.
