@@ -175,7 +175,11 @@ public final class PartitionRouter {
 
     /** Returns how long to wait before the next attempt, after {@code failedAttemptCount} of them. */
     public static long getRetryDelayNanos(int failedAttemptCount) {
-        int doublingCount = Math.clamp(failedAttemptCount - 1L - SHORT_RETRY_DELAY_COUNT, 0, 8);
+        return computeRetryDelayNanos(failedAttemptCount, SHORT_RETRY_DELAY_COUNT);
+    }
+
+    private static long computeRetryDelayNanos(int failedAttemptCount, int shortDelayCount) {
+        int doublingCount = Math.clamp(failedAttemptCount - 1L - shortDelayCount, 0, 8);
         return failedAttemptCount <= 1 ? 0 : Math.min(MAX_RETRY_DELAY_NANOS, MIN_RETRY_DELAY_NANOS << doublingCount);
     }
 
@@ -307,7 +311,9 @@ public final class PartitionRouter {
         }
 
         private void retryCall() {
-            runtime.getLoop().schedule(getRetryDelayNanos(++failedAttemptCount), this::send);
+            // Each commit retries by itself, so short delays would multiply the load of an overloaded leader.
+            int shortDelayCount = method.workClass() == WorkClass.COMMIT ? 1 : SHORT_RETRY_DELAY_COUNT;
+            runtime.getLoop().schedule(computeRetryDelayNanos(++failedAttemptCount, shortDelayCount), this::send);
         }
     }
 }
