@@ -75,3 +75,8 @@ These follow from the counts above, and are not measured.
 3. **The metadata leader,** which answers every lane of every front server, and whose loop was the busiest of the storage tier in the short step, at 76%.
 4. **The slowest machine.** A two-hop read waits for dozens of nodes, so the chance that one is paused grows with the cluster. Slow reads are not hedged.
 5. **Filters.** Each front server scans the whole graph for its own: 400 scans of 2 billion vertices.
+
+## Third question
+
+[Thirty machines](thirty-machines.md#fourth-question) had a lower p99 with replicated filters in each run, and rehearsed `cea75ce3` with these scripts. With 180 partitions, a filter removes more reads but needs four times the syncs.
+Do five minutes at 590,000 a second now stay within 1.25 times the median p99 of three runs of the skeleton, and where is the ceiling?
