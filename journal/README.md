@@ -84,6 +84,7 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [front-cache](decisions/front-cache.md) | A coherent cache on front servers, updated in place from a change stream |
 | [front-cache-table](decisions/front-cache-table.md) | Why the first front cache was slower than none, and its lock-free table |
 | [replicated-filter](decisions/replicated-filter.md) | Bloom filters of the vertices that pass a rare test |
+| [filters-by-default](decisions/filters-by-default.md) | Why the filters are on although the rest of the cache is off |
 | [interest-sets](decisions/interest-sets.md) | The keys that a front server follows and admits, and those that it keeps under a new leader |
 | [key-filters](decisions/key-filters.md) | Filters of the rows and claims that exist, for new ids and unique values |
 | [disk-stalls](decisions/disk-stalls.md) | Slow log syncs beside preallocations and deletions |

@@ -98,3 +98,21 @@ So the large run starts with ten spare machines, and leaves out those that lose 
 
 On 120 machines, the last hop of a two-hop count asks most of the storage nodes, and the slowest of them sets its latency. [Replicated filters](../decisions/replicated-filter.md) without the rest of the cache would remove that hop's reads.
 On loopback they save CPU time, but no machine there is slow. Do they lower the p99 between machines, what does their loading cost at the full rate, and are the scripts of the next large run right?
+
+One cluster of the same shape, with 50 million edges. The front servers were restarted to change the option, and each step measured 30 s at 147,500 a second. The rows are in their order, and the graph grew throughout. No answer was wrong.
+
+| Filters | Failed | Keys | Traversal p50; p99 in ms | Write | Search | Per core |
+| --- | --- | --- | --- | --- | --- | --- |
+| On, loading for half of the step | 0 | 19 | 51; 373 | 50; 181 | 46; 301 | 4,213 |
+| Off | 0 | 53 | 82; 901 | 53; 836 | 68; 885 | 4,471 |
+| Off | 259,190 | 77 | 181; failed | 78; 594 | 121; failed | 3,622 |
+| On | 0 | 17 | 49; 193 | 56; 146 | 49; 198 | 4,362 |
+| On | 0 | 17 | 43; 133 | 53; 112 | 45; 140 | 4,585 |
+| Off | 0 | 64 | 64; 246 | 42; 153 | 48; 208 | 4,339 |
+| On, at `cea75ce3` after the faults, with one front server still loading | 0 | 18 | 52; 203 | 53; 143 | 49; 189 | 4,149 |
+
+**Filters lower the traversals' p50 in every step, and their p99 in every step after the load.** They save no CPU time here: the loops spend it on smaller frames. The best step without them had faster writes, by 8 to 14 ms at the median, since filters [lengthen the lag](../decisions/stable-timestamps.md#the-lag).
+In the step that failed, one storage node read 1.3 million keys a second, 1.7 times the median, while another machine lost 2.3 cores to its host. With filters the busiest read 190,000.
+
+While filters loaded at 100,000 a second, a front server took 139 to 156 us per operation and storage 177 to 202, against 138 to 144 and 145 to 160 without. No request was retried.
+At 103,000 a second, a killed storage node raised one second's p99 to 561 ms from about 120, and a killed front server and a paused index node none above 235. The independent history and `index verify` were clean.

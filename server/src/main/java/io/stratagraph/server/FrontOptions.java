@@ -53,7 +53,7 @@ final class FrontOptions {
     private ReadPolicy readPolicy = ReadPolicy.LEADER;
 
     /**
-     * A traversal whose rows and lists are cached takes one round trip at any depth. 25% gives 1.35 times the capacity on 2 million edges,
+     * A traversal whose rows and lists are cached takes one round trip at any depth. Against no cache, 25% gives 1.35 times the capacity on 2 million edges,
      * and halves the median on 30 machines. Off because one host with 200 million edges has 6% less capacity with it, and a cold front server
      * needs more CPU. Turn it on if round trips dominate the latency, or the vertices that are read often fit. See
      * journal/measurements/front-cache-loop.md.
@@ -61,8 +61,8 @@ final class FrontOptions {
     @Option(
             names = "--front-cache-percent",
             paramLabel = "PERCENT",
-            description = "The share of a front server's heap for cached vertices and edges, up to " + MAX_CACHE_PERCENT
-                    + " (default: 0, no cache).")
+            description = "The share of a front server's heap for any cached vertices and edges, up to " + MAX_CACHE_PERCENT
+                    + " (default: 0, only replicated filters).")
     private int cachePercent;
 
     @Option(
@@ -70,7 +70,7 @@ final class FrontOptions {
             arity = "1",
             paramLabel = "BOOLEAN",
             description =
-                    "Without a front cache, still keep filters for frequent tests that few vertices pass (default: ${DEFAULT-VALUE}).")
+                    "Without --front-cache-percent, keep filters for frequent tests that few vertices pass (default: ${DEFAULT-VALUE}).")
     private boolean hasReplicatedFilters = true;
 
     /** Returns null if the cache and the filters are off. */
