@@ -15,9 +15,11 @@ import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
 import io.stratagraph.storage.ResultDecoder;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Reads of a supernode that has many changes above their snapshot. */
@@ -54,6 +56,26 @@ class ScanMemoryTest {
 
         assertThat(awaitCount(startFirstPage())).isEqualTo(2_048);
         assertThat(fixture.disk.startedReadCount - startCount).isEqualTo(2);
+    }
+
+    @Test
+    void refusesLongScansOnlyWhileManyAreWaiting() {
+        createHub(256 << 20);
+        addEdges(2, OLD_EDGE_COUNT, ClientScans.MAX_SHORT_CHANGE_COUNT + 1);
+
+        List<CompletableFuture<ReadResult>> reads = Stream.generate(this::startFirstPage)
+                .limit(2 * ClientScans.MAX_LONG_SCAN_COUNT)
+                .toList();
+
+        assertThatThrownBy(() -> reads.forEach(this::awaitCount))
+                .hasMessageContainingAll("RETRYABLE", "maxLongScanCount");
+        fixture.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(reads.stream()
+                        .filter(read -> !read.isCompletedExceptionally())
+                        .map(this::awaitCount))
+                .hasSizeGreaterThanOrEqualTo(ClientScans.MAX_LONG_SCAN_COUNT)
+                .containsOnly(2_048);
+        assertThat(awaitCount(startFirstPage())).isEqualTo(2_048);
     }
 
     @Test
