@@ -116,3 +116,8 @@ In the step that failed, one storage node read 1.3 million keys a second, 1.7 ti
 
 While filters loaded at 100,000 a second, a front server took 139 to 156 us per operation and storage 177 to 202, against 138 to 144 and 145 to 160 without. No request was retried.
 At 103,000 a second, a killed storage node raised one second's p99 to 561 ms from about 120, and a killed front server and a paused index node none above 235. The independent history and `index verify` were clean.
+
+## Fifth question
+
+The [third large run](target-on-120-machines.md#third-run) collapsed in [scans of the hottest vertex](../bugs/storage/hot-vertex-scans.md), whose three replicas had lost much of their CPU to their hosts. One host did not sustain that state.
+Does it repeat here, with the hottest keys at the target's rates and those replicas slowed, and does the fix end it?
