@@ -28,6 +28,12 @@ final class ReadQueue {
     /** How long a short read may wait for room in the window of an overloaded replica. */
     static final long MAX_CONGESTED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /**
+     * The same for a sheddable read in a {@linkplain OverloadEpisode sustained overload}, when the limit above holds for all others. Without
+     * these limits the reads that are served grow old, and old reads of hot keys cost more; see journal/bugs/storage/hot-vertex-scans.md.
+     */
+    private static final long MAX_SUSTAINED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private static final int BACKGROUND_WINDOW_LIMIT = 4 * ReadCall.FULL_COST;
 
     final int partition;
@@ -43,6 +49,7 @@ final class ReadQueue {
     private final Rpc rpc;
     private final boolean isBackground;
     private final ResendBudget resendBudget;
+    private final OverloadEpisode overload = new OverloadEpisode();
     private final ReadBatchEncoder encoder = new ReadBatchEncoder();
     private final Deque<ReadCall> unsentCalls = new ArrayDeque<>();
     private final Deque<ReadCall> sentCalls = new ArrayDeque<>();
@@ -138,6 +145,9 @@ final class ReadQueue {
         partCount -= deferredParts.size();
         deferredParts.forEach(this::enqueue);
         deferredParts.clear();
+        if (windowUsage < window.getLimit() && !window.isCongested(nowNanos)) {
+            overload.reset();
+        }
         if (unsentCalls.isEmpty() && sentCalls.isEmpty()) {
             return window.getStandingDelayNanos(nowNanos) > 0;
         }
@@ -187,7 +197,10 @@ final class ReadQueue {
                     ? outage.refuseRead()
                     : findRequestError(part, nowNanos);
         }
-        if (isShed(call, nowNanos) && part.getContext().isSheddable()) {
+        if (isShed(call, nowNanos)
+                && (part.getContext().isSheddable()
+                        || (overload.isSustained() && nowNanos - call.createdNanos > MAX_CONGESTED_WAIT_NANOS))) {
+            overload.recordRefusal(nowNanos);
             return StratagraphException.retryable("Partition=%d is overloaded: a read waited for waitMillis=%d"
                     .formatted(partition, TimeUnit.NANOSECONDS.toMillis(nowNanos - call.createdNanos)));
         }
@@ -195,7 +208,8 @@ final class ReadQueue {
     }
 
     private boolean isShed(ReadCall call, long nowNanos) {
-        return !isBackground && nowNanos - call.createdNanos > MAX_CONGESTED_WAIT_NANOS && window.isCongested(nowNanos);
+        long maxWaitNanos = overload.isSustained() ? MAX_SUSTAINED_WAIT_NANOS : MAX_CONGESTED_WAIT_NANOS;
+        return !isBackground && nowNanos - call.createdNanos > maxWaitNanos && window.isCongested(nowNanos);
     }
 
     private boolean admitDuringOutage(long nowNanos) {
