@@ -80,3 +80,7 @@ These follow from the counts above, and are not measured.
 
 [Thirty machines](thirty-machines.md#fourth-question) had a lower p99 with replicated filters in each run, and rehearsed `cea75ce3` with these scripts. With 180 partitions, a filter removes more reads but needs four times the syncs.
 Do five minutes at 590,000 a second now stay within 1.25 times the median p99 of three runs of the skeleton, and where is the ceiling?
+
+## Fourth question
+
+With [bounded waits](../bugs/storage/hot-vertex-scans.md), 30 machines recovered from slow replicas of the hottest partition, which they had not in six runs before. Does `68d4f9ec`, the build of that run, hold the target with default settings?

@@ -384,15 +384,7 @@ class ReadRoutingTest {
 
     @Test
     void shedsOnlySheddableReadsOfACongestedPartition() {
-        // Each read waits about 40 ms on its storage node, behind tasks that queue themselves again.
-        for (ClusterNode node : cluster.getNodes(NodeRole.STORAGE)) {
-            node.getMachine().setLoopConditions(LoopConditions.DEFAULT.withMaxTaskTime(Duration.ofNanos(400_000)));
-            for (NodeRuntime runtime : node.getRuntime().getLoopRuntimes()) {
-                for (int count = 0; count < 200; count++) {
-                    runtime.getLoop().runInSlices(WorkClass.SHORT_READ, _ -> false);
-                }
-            }
-        }
+        congestStorageNodes();
         List<ElementId> frontier = findIds(1, 200);
         List<CompletableFuture<List<VertexRecord>>> sheddableReads = new ArrayList<>();
         List<CompletableFuture<List<VertexRecord>>> otherReads = new ArrayList<>();
@@ -404,6 +396,29 @@ class ReadRoutingTest {
 
         otherReads.forEach(read -> assertThat(simulation.await(read)).hasSameSizeAs(frontier));
         assertThatThrownBy(() -> simulation.await(sheddableReads.getLast())).hasMessageContaining("is overloaded");
+    }
+
+    @Test
+    void boundsTheWaitOfEveryReadInASustainedOverload() {
+        congestStorageNodes();
+        List<ElementId> frontier = findIds(1, 200);
+        List<CompletableFuture<List<VertexRecord>>> otherReads = new ArrayList<>();
+        for (int index = 0; index < 600; index++) {
+            RequestContext context = createContext(TIMEOUT);
+            context.setSheddable(index % 2 == 0);
+            CompletableFuture<List<VertexRecord>> read = startRead(context, frontier);
+            if (!context.isSheddable()) {
+                otherReads.add(read);
+            }
+            simulation.runFor(Duration.ofMillis(5));
+        }
+        simulation.runFor(Duration.ofMillis(700));
+
+        assertThat(otherReads).allMatch(CompletableFuture::isDone).anyMatch(read -> !read.isCompletedExceptionally());
+        assertThat(otherReads)
+                .filteredOn(CompletableFuture::isCompletedExceptionally)
+                .isNotEmpty()
+                .allSatisfy(read -> assertThat(read.exceptionNow()).hasMessageContaining("is overloaded"));
     }
 
     @Test
@@ -477,6 +492,18 @@ class ReadRoutingTest {
     }
 
     /** Reads partition 1 repeatedly, and returns the target of each request. */
+    /** Each read then waits about 40 ms on its storage node, behind tasks that queue themselves again. */
+    private void congestStorageNodes() {
+        for (ClusterNode node : cluster.getNodes(NodeRole.STORAGE)) {
+            node.getMachine().setLoopConditions(LoopConditions.DEFAULT.withMaxTaskTime(Duration.ofNanos(400_000)));
+            for (NodeRuntime runtime : node.getRuntime().getLoopRuntimes()) {
+                for (int count = 0; count < 200; count++) {
+                    runtime.getLoop().runInSlices(WorkClass.SHORT_READ, _ -> false);
+                }
+            }
+        }
+    }
+
     private List<SimulatedNode> readFor(Duration duration) {
         readRequests.clear();
         for (long startNanos = simulation.getNanos(); getTimeSince(startNanos).compareTo(duration) < 0; ) {
