@@ -61,8 +61,8 @@ final class FrontOptions {
     @Option(
             names = "--front-cache-percent",
             paramLabel = "PERCENT",
-            description = "The share of a front server's heap for any cached vertices and edges, up to " + MAX_CACHE_PERCENT
-                    + " (default: 0, only replicated filters).")
+            description = "The share of a front server's heap for any cached vertices and edges, up to "
+                    + MAX_CACHE_PERCENT + " (default: 0, only replicated filters).")
     private int cachePercent;
 
     @Option(
