@@ -81,6 +81,20 @@ These follow from the counts above, and are not measured.
 [Thirty machines](thirty-machines.md#fourth-question) had a lower p99 with replicated filters in each run, and rehearsed `cea75ce3` with these scripts. With 180 partitions, a filter removes more reads but needs four times the syncs.
 Do five minutes at 590,000 a second now stay within 1.25 times the median p99 of three runs of the skeleton, and where is the ceiling?
 
+## Third run
+
+`cea75ce3` with default settings. 16 machines were left out. The skeleton's p99 was 231, 211 and 252 ms. The load took 121 s. No answer was wrong, and the independent history of the faults was clean.
+
+| Offered per second | Seconds | Completed | Traversal p50; p99 in ms | Limit |
+| --- | --- | --- | --- | --- |
+| 400,000, from a cold start, loading the filters | 170 | 399,842 | 106; 395 | The first 10 s had all 26,806 failures |
+| 590,000 | 15 | 402,526 | 651; failed | [The hottest partition](../bugs/storage/hot-vertex-scans.md) |
+| 720,000 | 15 | 683,236 | 233; failed | Front servers refused, at 3.1 busy cores |
+| 413,000, with the faults | 120 | 326,564 | 369; failed | The hottest partition, from before the first fault |
+| 590,000 | | | | The same. I ended it after a minute |
+
+The machines of that partition's three replicas had lost nothing in the 30 s of probing, and up to 2.5 cores a few minutes later. So a probe before the run does not select good machines.
+
 ## Fourth question
 
 With [bounded waits](../bugs/storage/hot-vertex-scans.md), 30 machines recovered from slow replicas of the hottest partition, which they had not in six runs before. Does `68d4f9ec`, the build of that run, hold the target with default settings?
