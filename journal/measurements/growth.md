@@ -1,6 +1,6 @@
 # Growth
 
-No run had a wrong answer, and `graph verify` and `index verify` were clean after each. [Split pacing](../decisions/split-pacing.md) explains the failures and the changes.
+No run had a wrong answer, and `graph verify` and `index verify` were clean after each that ended. [Split pacing](../decisions/split-pacing.md) explains the failures and the changes.
 
 ## 3 nodes and 3 partitions grow to 12 nodes
 
@@ -14,7 +14,7 @@ STORAGE_CORES=0,1,2,3-9,3-9,3-9,3-9,3-9,3-9,3-9,3-9,3-9 SERVER_CORES=10-13 CLIEN
 **The rate.** In one run before replicated filters were a default, the three nodes served 21,000 and 22,500 operations/s within the standard limits, and 42,187 within a p99 of 100 ms. The search for the standard limits itself ended at 14,531,
 because its first trial, at 15,000, missed with a cold generator. So 18,000 is about 80% of the capacity, and 43% of the saturation.
 
-Every run is listed, in the order of the builds. Unless noted, each ended with 24 partitions and 2 leaderships on every node.
+Every run on those cores is listed, in the order of the builds. Unless noted, each ended with 24 partitions and 2 leaderships on every node.
 
 | Build | Operations/s | Failed | Slowest write, ms | Frozen, ms | Thousand keys/s |
 | --- | --- | --- | --- | --- | --- |
@@ -27,6 +27,9 @@ Every run is listed, in the order of the builds. Unless noted, each ended with 2
 
 In that last failure, the user time on the cores of the old storage nodes rose from 19 to 80% for about 10 s at the same rate, and on those of the other nodes from 30 to 93%. The added nodes were in their warm-up, on other cores, and held no partition.
 A test with 240 processes ran on the rest of the host, which is the likely cause but was not isolated. No request failed during the splits of that run.
+
+**Three clean runs on the release's code were not obtained.** Two attempts on 59cbc4fb had no reserved cores, at a load average of 64 to 118, and were stopped. Both failed requests before any node was added: 24,639 in 10 s at 18,000/s,
+and 29,255 in 10 s at 7,000/s with `--warm-up=16`. The second went on to fail 575,912 of 1,225,000, most of them while the added nodes warmed up on the same saturated cores. Neither was verified.
 
 ## Earlier runs, on an overloaded host
 
