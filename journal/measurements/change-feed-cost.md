@@ -57,4 +57,31 @@ The reader's cost is below the noise of about 5% here, and the capacity was not 
 | Decoding the mutations, on one background thread | 1.1 |
 | Writing JSON, on that thread | 2.5 |
 
-The goal allows 6.7 us, including the network, the collector and the client. Formatting a page on several threads and fetching the next page meanwhile should reach it; neither is built.
+The goal allows 6.7 us, including the network, the collector and the client. Formatting a page on several threads and fetching the next page meanwhile should reach it, was the guess.
+
+## The capacity with one reader
+
+`bench/scripts/change-feed.sh DIRECTORY capacity` with `08ceaf2e`, on an otherwise idle machine with 32 cores and at most 0.3% stolen. The search without the feed came first in each pair.
+
+| Without / with the feed and one reader | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Operations/s | 75,060 / 72,883 | 73,327 / 76,765 | 75,348 / 83,500 |
+| Per core | 4,316 / 4,150 | 4,086 / 4,198 | 4,125 / 4,497 |
+| From `commit_time` to the reader, p50 and p99, ms | 51; 106 | 52; 110 | 53; 101 |
+
+The worst pair loses 2.9%, against a goal of at most 5%. The feed cannot add 11%, so the searches vary by more than that goal, and the series only shows that no cost is visible.
+In a separate 20 s at 50,000/s, whose traffic was outside the limits also without the feed, the reader's p99 was 237 ms.
+
+## Formatting on four threads
+
+`a1f4473d` formats a page in up to four slices at once, and `changes tail` prints a page while it requests the next. The two changes were not timed separately.
+Each row is three consecutive catch-ups of about 700,000 transactions on one idle cluster, with the JVM's start. The rows ran on different machines, the second on a faster one, so their ratio overstates the gain.
+
+| Build | Transactions/s |
+| --- | --- |
+| `c55f303c`, before | 103,150; 102,892; 97,565 |
+| `cfdcc125`, after | 125,322; 132,552; 128,968 |
+
+**The goal of 150,000 is still missed.** Beside 50,000 operations/s, the first build read 561,000 transactions at 66,000/s; the second has no comparable figure.
+On a busy host, two catch-ups of one cluster with three storage nodes reached 155,000 and 165,000/s, and three of another on 7 cores 96,000 to 105,000. The command took 1.5 s there without any transaction.
+Per transaction, the lane used 1.1 us, the storage loops 1.1 together, and formatting 2.4. A front server still fetches a page only once it is requested.

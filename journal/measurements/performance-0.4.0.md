@@ -7,7 +7,35 @@ Each section ran on a fresh machine of the same type, and the machines differ by
 
 ## The standard mix
 
-The manual's three alternating runs, and its p50 at 45,000/s, are those of `3a6c62e8` and `7e15d98b` in [capacity-with-threads-and-the-cache](capacity-with-threads-and-the-cache.md). The lanes are in [lane-profile](lane-profile.md).
+Three alternating runs of `cfdcc125`, which has replicated filters and the shedding of old reads, with at most 0.27% stolen and no discarded trial. Later commits fix retries and the behavior in overload.
+
+| Version | Operations/s | Per core | Front; storage; index in the first run, us | Traversal p50, ms | Key reads; round trips |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 42,602; 47,576; 46,114 | 4,705; 5,150; 4,954 | 87; 113; 13 | 8.3; 8.5; 8.8 | 66; 2.22 |
+| `cfdcc125` | 112,042; 103,316; 113,922 | 5,937; 5,486; 5,919 | 83; 76; 9 | 7.4; 7.3; 7.6 | 17; 1.66 |
+
+The filters' own gain is from three alternating runs on another machine, with at most 0.45% stolen:
+
+| Version | Operations/s | Per core | Front; storage; index in the last run, us | Discarded trials |
+| --- | --- | --- | --- | --- |
+| `c55f303c`, without | 68,414; 74,275; 75,201 | 3,955; 4,125; 4,159 | 113; 114; 13 | 2; 0; 0 |
+| `eac65e6e`, with | 83,699; 93,914; 84,589 | 4,660; 4,972; 4,624 | 106; 97; 13 | 1; 0; 0 |
+
+No change between `eac65e6e` and `cfdcc125` is known to give 32%, and 0.3.0 did not run on that machine, so the difference is probably the machine's. This version keeps 19 cores busy and 0.3.0 nine, so their ratio may depend on the machine too.
+
+After the first series, a fresh cluster of `cfdcc125` got 68,000 operations/s, with 0.07% stolen. That rate was chosen as 80% of the other machine's capacity, and is 61% of this one's.
+
+| Interval | Failed | p99 of writes; traversals; searches, ms | Server cores |
+| --- | --- | --- | --- |
+| The first 40 s, directly after the load | **54,427** | 590; 5,014; 3,408 | 18.0 |
+| The next 300 s, within the limits | 0 | 17; 13; 12 | 15.8 |
+| 40 s more, with the feed and one catch-up | 0 | 37; 28; 23 | 17.1 |
+
+The errors of the first interval were not kept. `bench capacity` starts at 20,000/s, so it does not show them.
+
+### Earlier builds
+
+The manual's p50 at 45,000/s, and a first series with 86,220/s, are those of `3a6c62e8` and `7e15d98b` in [capacity-with-threads-and-the-cache](capacity-with-threads-and-the-cache.md). The lanes are in [lane-profile](lane-profile.md).
 Their repetition with `7180c9e1`, which has all of the release's speed changes, met a disturbed machine. Each search discarded 7 to 15 measured trials for over 2% of stolen time, and the rest had up to 1.3% on average.
 
 | Version | Operations/s | Per core | Discarded trials |
@@ -27,7 +55,7 @@ Five minutes at 65,000/s on that machine lost 10.2% of the time. None of 19.5 mi
 | Searches | 20 | 65 | 95 |
 
 One last pair on a fresh machine gave `37711775` 69,837/s and 4,172 per core, and 0.3.0 46,144 and 4,974. The first nine trials of the former were disturbed, which shortened its approach;
-it ended at 80,000 to 84,000/s. So a quiet series has not confirmed 86,220 for the final code.
+it ended at 80,000 to 84,000/s. Three quiet searches of `08ceaf2e`, the same code, later found 73,300 to 75,300.
 
 On other machines, one search of `af0c920a`, with the last storage changes, found 89,190/s and 4,950 per core after discarding 3 trials. One pair with `--rates 1000` gave traversals a p50 and p99 of 1.42 and 5.9 ms
 on `2df10165`, against 1.35 and 5.7 on 0.3.0. A third of the data cached was not measured.
@@ -63,6 +91,9 @@ One search each with `--trials 14`, from copies of one loaded cluster, after 4.8
 - The run does not show a warm cache: after three and a half minutes, the hit ratio was still rising. It also precedes the cheaper fills of [front-cache-loop](front-cache-loop.md).
 - The 5% row stands for 15 billion edges, for which a model gives 83% hits. It has more misses than that.
 - The load took 557 s with 8,589 resent batches and two stalls, against 479 s and 2,342 for 0.3.0. The cause was not examined.
+
+A later pair with `805a8dce` had 120 s of warm-up at 45,000/s, after a load of 490 s with 3,347 resent batches. With `--replicated-filters=false` it found 82,173/s and 4,330 per core, at 104; 109; 19 us and a p50 of 8.3 ms.
+**The search with the filters has no result:** its trials lost 11 to 24% of their time to the hypervisor, and all 14 measured ones were discarded. Fourteen requests of its warm-up failed. So the default is not measured at this size.
 
 ## Query shapes and features
 
