@@ -56,6 +56,16 @@ No history had a wrong answer or a lost write. The clusters had two front server
 On 37a3e4c0, with `--memory-mib 64000`, no warm-up and only the first compiler tier, two rounds pass: 4 faults and 14,484 successful requests without a violation. The nodes were ready 38 s after the
 largest fault, which killed all 120 storage nodes. The load average was above 130, on 18 cores.
 
+## The frozen code
+
+68d4f9ec was a development commit. Its product differs from 3b51d6d9 only by the retry delays of commits (59cbc4fb) and the format of one option's description.
+
+| Check, with TLS | Commit | Result |
+| --- | --- | --- |
+| The black-box checker: 10 workloads, 16 kinds of fault, and a feed reader that was killed 24 times | 68d4f9ec | Clean: 28 faults, 113,377 successful requests, 49,818 feed lines |
+| The same from the real 2bbef676 forward, back, forward and finalized, with 8 workloads | 68d4f9ec | Clean: 39,014 successful requests |
+| The same with a front cache of 25%, 4 rounds of splits, old and empty disks, and the feed | 3b51d6d9 | Clean: 15 faults, 42,699 successful requests, 16,199 feed lines |
+
 ## Old bugs
 
 The 76 reproductions without an earlier result ran on 6acb2fd7, cd6c1e6f, 9efb7e9b and 86901116, and 72 pass. The other four expect a behavior that was changed on purpose.
@@ -82,6 +92,7 @@ The random queries ran on two clusters of real processes, with and without index
 | The same | A load, a restore, expiry, the end and restart of a filter, and old disks in all storage nodes, on 86901116 | Right after each |
 | RocksDB 11.14 (d5377aa1) | The black-box checker from the real 2bbef676 to 9efb7e9b, back, forward and finalized | Clean, with 39,370 successful requests |
 | The ahead-of-time cache (6f9da20c) | SIGKILL at two stages of its write | The node starts, and records again |
+| Refusals of delayed reads (2d23030b, 36087387) | A review only | No finding. No run here was known to reach those limits |
 | Changed tests | The cost rows of cd6c1e6f, and `AutomaticSplitTest` | Follow the deliberate changes |
 
 The first form of `thresholds` was clean without one hit, since its queries ran on the fallback, whose `has()` after `out()` starts no filter. Only the cache's metrics showed that.
