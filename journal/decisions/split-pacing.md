@@ -7,7 +7,7 @@ On reserved cores, the latency of each second did. [Growth](../measurements/grow
 
 | Cause | Evidence | Change |
 | --- | --- | --- |
-| The switch gave leaderships to nodes in their warm-up | A storage node is ready after 40 s, and its warm-up may continue for 160 more. Transfers of leadership wait for that, but splits did not. All nine nodes ended their warm-up after the first switch, with a third to a half of its requests | An automatic split first sends the probe of such a transfer to each node that has no partition |
+| The switch gave leaderships to nodes in their warm-up | A storage node is ready after 40 s, and its warm-up may continue for 160 more. Transfers of leadership wait for that, but splits did not. All nine nodes ended their warm-up after the first switch, with 26,000 to 49,000 of its 80,000 requests | An automatic split first sends the probe of such a transfer to each node that has no partition |
 | The next copy began within a second of a switch | Just then the nodes recompile, see below | It waits 5 s |
 | The pause did not depend on the requests | The source kept copying 105,000 to 140,000 keys/s on its one core | `CopyPacer`, and pages of 2,048 keys instead of 4,096. The replay pauses too, whenever it has gained 1,024 commits |
 | Replicas moved to new nodes that a split was about to fill | The placement ticks four times as often as the coordinator, and saw a new node first. Two replicas moved in the run that failed. The new test of concurrent splits found it: three sources were disjoint on six nodes | A node that the coordinator has not seen counts as a due split |

@@ -29,7 +29,10 @@ In that last failure, the user time on the cores of the old storage nodes rose f
 A test with 240 processes ran on the rest of the host, which is the likely cause but was not isolated. No request failed during the splits of that run.
 
 **Three clean runs on the release's code were not obtained.** Two attempts on 59cbc4fb had no reserved cores, at a load average of 64 to 118, and were stopped. Both failed requests before any node was added: 24,639 in 10 s at 18,000/s,
-and 29,255 in 10 s at 7,000/s with `--warm-up=16`. The second went on to fail 575,912 of 1,225,000, most of them while the added nodes warmed up on the same saturated cores. Neither was verified.
+and 29,255 in 10 s at 7,000/s with `--warm-up=16`. The second went on to fail 575,912 of 1,225,000, most of them while the added nodes warmed up on the same saturated cores, and some as its second copy began. Neither was verified.
+
+**The copy rate** of the eight splits at 18,000/s with all changes has a median of 96,000 keys/s, and is 61,000 at worst. A partition of 125 million edges has 284 million keys, and so takes 49 to 77 minutes, if the rate holds beyond the memory.
+On the saturated cores the pacer fell to 22,000 keys/s, which would be 3.6 hours.
 
 ## Earlier runs, on an overloaded host
 
