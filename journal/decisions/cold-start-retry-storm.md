@@ -66,7 +66,7 @@ After a complete warm-up, a lane's rate now includes a credit of 2,048 requests 
 | Retries in the first traffic of a new cluster, 14 cores | Runs, not alternated |
 | --- | --- |
 | Before | 73,982; 73,127; 0; 0; 0; 61,889; 37,002 |
-| After | AFTER |
+| After | 627, through proxies; 0; 0; 0; 0; 0 |
 
 **Cost.** A real overload right after a start has a queue of up to about 2 s before it is shed. In the queue model, my first version stayed at that delay, because the cold phase resumed whenever the limit held the backlog at 8,192. That backlog now ends the phase.
 

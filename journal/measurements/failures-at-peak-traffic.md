@@ -1,9 +1,48 @@
 # Failures at peak traffic
 
-Do the [`peak` scenarios](../../docs/guarantees.md#at-peak-traffic) meet their limits? **No row has the three runs on a quiet host that the goal asks for.** Six have three runs on reserved cores of a busy host.
+Do the [`peak` scenarios](../../docs/guarantees.md#at-peak-traffic) meet their limits? **No row has the three runs on a quiet host that the goal asks for,** nor three on the release's last code.
 No run had a wrong answer, and no checked history a violation. A series is the highest p99 of each second from the event on, in ms.
 
-## The release's code, on 14 reserved cores
+## After the last fixes
+
+The shape, cores and rate are those of the next section. The host's other cores had load averages of 30 to 150, and shared the disk. **The capacity was not searched again,** and 26,044/s is probably under 70% of today's:
+the overload completed twice the assumed capacity within 100 ms. The p99 without a fault was about 15 ms.
+
+| Build | Adds |
+| --- | --- |
+| A, `6acb2fd7` | [Reads wait during an election](../bugs/transaction/reads-refused-during-an-election.md) |
+| B, about `414ab3fd` | [A longer first backlog](../decisions/cold-start-retry-storm.md#the-first-traffic-of-a-warm-cluster) |
+| C, `ed77152c` | Short delays between retries |
+| D, `59cbc4fb` | Commits keep their doubling delays |
+| E, `6f7f00f3` | Replicated filters as a default, and the shedding of old reads; the release's code |
+
+| Scenario | Met | Missed | Figures |
+| --- | --- | --- | --- |
+| `peak_pause_storage` | A, C, D, E | C | No retry in any run. The miss was one second of 61 ms for writes, with a sync of 40 ms |
+| `peak_pause_metadata` | C, C, D | B, E | No retry; back in 1 to 2 s after the pause. B had 71 ms in the second of a leadership transfer, and E 83 ms for writes, with a sync of 59 ms |
+| `peak_pause_index` | E | B, C, C, D | No retry, and no effect in the pause's own second. C's misses had syncs of 66 to 146 ms, D's had 5% of the time stolen, and B's was one second of 41 ms |
+| `peak_kill_storage` | D, E | | Back in 1 s |
+| `peak_kill_metadata`, `peak_kill_index` | D | | Back in 1 s and 0 s |
+| `peak_kill_front` | E | | 29 open writes had an unknown outcome, and nothing else failed |
+| `peak_zone` | E | | 100 open writes; back in 1 s. None failed at the return, whose p99 was up to 90 ms |
+| `peak_rolling_index` | A, E | | None failed; 2 s and 1 s in a row outside the limits |
+| `peak_rolling_storage` | | E | No retry; **3 s** in a row outside the limits, and at most 44 ms |
+| `peak_rolling_front` | | B | None failed, after 7,126 retries; **21 s** in a row outside the limits, mostly at 21 to 33 |
+| `peak_full_restart` | A, E | | None failed once every `/health` was 200. Before that, requests failed for 16 s on A and **26 s** on E; whether the filters or the busier host cost the difference is unknown |
+| `peak_overload` | E | | 203% of the assumed capacity within 100 ms; back in 1 s |
+| `peak_counter` | B | | None of 20,000 increments failed or was lost; their p99 was 377 ms |
+| `peak_reboot` | A | | None failed from 5 s after the reboot |
+
+At `2aee3591`, with 2 + 3 + 2 nodes on 7 cores, `node_partitions` and `second_restart` passed once. `node_failures` met the 28 limits of its first seven cases; the run's time limit ended it before the pause of a front server.
+
+- **The slow syncs came from outside the cluster.** A separate probe saw them too, often 5 s apart, which is the period of the kernel's write-back. From D on, each run began with `sync`, and they became rarer.
+- **I was wrong that the warm-up's CPU time causes the misses of rolling restarts.** Before these fixes, the p99 was 14 to 18 ms while a storage node warmed up on 3.3 cores of a calm host. Its slow seconds were those of the catch-up,
+  and of its first leaderships, which coincide with the next node's stop. That run had 4 s in a row outside the limits. So the warm-up got no lower priority.
+- **Two of three front servers carry 105% of their share of the capacity,** which alone probably takes the p99 to its limit. A fourth front server was not tried.
+- **Retries after a leadership transfer.** The delays doubled from 5 ms, so a simulated call resumed 30 to 61 ms after a transfer of 8 to 38 ms. It now retries every 5 ms for 40 ms, and resumes within 15 ms.
+  The resume's second had 72 and 91 ms before, and 25 to 61 after; the runs were not alternated. I first applied this to commits too. `CongestedPartitionTest` then had 3,494 commits against its limit of 3,500, so they keep the old delays.
+
+## Before those fixes, on 14 reserved cores
 
 `4f044d2f` with 3 front, 6 storage and 3 index nodes in three zones, heaps of 700 MiB, 1 million edges and no front cache. The fault runner shared their cores. One search of `bench capacity`, at `248ab52c`, gave 37,205/s, although single trials
 passed at up to 55,498/s. So the traffic was 26,044/s, with a p99 of 15 to 18 ms. **The disk was shared** with test suites, which wrote hundreds of MB/s. Each run of a row had a new cluster.
