@@ -33,8 +33,15 @@ On [30 machines](../measurements/thirty-machines.md#fourth-question) with 50 mil
 
 **One host with 200 million edges has no result:** the search with filters lost 11 to 24% of its time to the hypervisor. Without them it found 82,173 a second. [120 machines](../measurements/target-on-120-machines.md#fourth-run) ran that graph with filters, and no run there compared both.
 
+## The limit of 64 partitions
+
+I first made filters the default at any size, on the evidence of 12 and 45 partitions. With 175, the front tier is what saturates, and filters add to it: a front server took 134 us per operation at 590,000 a second, against 112 without them on other machines.
+On 30 machines the difference had been 97 to 101 against 92 and 93. Neither large run with filters carried the target, and the one without had. Both had other causes too, so a loss is probable and not shown.
+
+The default is therefore limited to the sizes at which it won. 64 is a guess between 45 and 175. A cluster that grows past it keeps its filters for 30 minutes. `68d4f9ec`, on the branch `filters-at-any-size`, is the build without the limit.
+
 ## Costs
 
 - The median write took 8 to 14 ms longer on 30 machines than in the best run without filters.
-- With 180 partitions, the cache's loop takes 18% of a core, and testing the filters 7% of the lanes.
+- With 175 partitions, the cache's loop takes 18% of a core, and testing the filters 7% of the lanes.
 - Each front server scans the graph after its start, at about 0.4 vertices per tested one. That took 160 s for 27 million vertices at 10,000 operations/s, during which it also read the untested partitions from storage.

@@ -98,3 +98,21 @@ The machines of that partition's three replicas had lost nothing in the 30 s of 
 ## Fourth question
 
 With [bounded waits](../bugs/storage/hot-vertex-scans.md), 30 machines recovered from slow replicas of the hottest partition, which they had not in six runs before. Does `68d4f9ec`, the build of that run, hold the target with default settings?
+
+## Fourth run
+
+`68d4f9ec`, whose default was to keep filters at any size. 20 machines were left out, and the rest were the worst set yet: in the five minutes the median one lost 0.48 cores, and 19 lost over one.
+The skeleton missed the rate in all three runs, with 23,034, 482,844 and 583,028 a second and a p99 of 1,486, 1,577 and 710 ms. There was no short step. No answer was wrong.
+
+| Offered per second | Seconds | Completed | Failed | Traversal p50; p99 in ms | Front; storage, us |
+| --- | --- | --- | --- | --- | --- |
+| 413,000, with the faults, after 190 s | 120 | 412,998 | 231, the killed front server's open writes | 96; 557 | 159; 164 |
+| 590,000 | 300 | 567,772 | 3.8% | 313; failed | 134; 140 |
+
+**The hottest partition did not collapse, and the rate is missed.** Of 6.7 million failures, 4.5 million were refusals by overloaded front servers, 1.9 million timeouts, and 262,000 refusals for a partition.
+The median front machine had 2.8 busy cores and lost 0.4. The generators were 81% busy with 78 million retries, so they are part of the result. `index verify` started within 3 s of the last write and was clean, as was the history of the faults.
+
+The median second had a p99 of 330 ms before the faults, 434 after the storage node's kill, 537 after the front server's, and 478 during the index node's pause. The front server's kill was followed by nine seconds above 1,000 ms, so that goal is missed too.
+
+A front server took 134 us per operation, against 112 in the second run, which had no filters. The machines differ, but the cache's loop alone explains 11 us. [Filters are therefore no default at this size](../decisions/filters-by-default.md#the-limit-of-64-partitions).
+I should have compared both settings on these machines, instead of running the faults.

@@ -70,7 +70,7 @@ final class FrontOptions {
             arity = "1",
             paramLabel = "BOOLEAN",
             description =
-                    "Without --front-cache-percent, keep filters for frequent tests that few vertices pass (default: ${DEFAULT-VALUE}).")
+                    "Without --front-cache-percent, keep filters for frequent tests that few vertices pass, with up to 64 partitions (default: ${DEFAULT-VALUE}).")
     private boolean hasReplicatedFilters = true;
 
     /** Returns null if the cache and the filters are off. */

@@ -32,6 +32,12 @@ final class LaneReader implements CachedReads {
     /** Every so many reads complete in a task of their own, so that a loop over hits does not hold the lane. */
     private static final int MAX_INLINE_READ_COUNT = 256;
 
+    /**
+     * In the scope of filters, a larger cluster selects none. Their syncs cost a front server CPU time for each partition: they won with 45
+     * partitions, and probably lost with 175. See journal/decisions/filters-by-default.md.
+     */
+    private static final int MAX_FILTERED_PARTITION_COUNT = 64;
+
     final FrontCache cache;
     final boolean admitsAllKeys;
     final MissQueue missQueue;
@@ -128,7 +134,9 @@ final class LaneReader implements CachedReads {
         NameTable names = cache.streams.getNames();
         if (read.getOperation() instanceof ReadOperation.Vertices rows) {
             List<PropertyFilter> tests = rows.query().filters();
-            sampleTests(tests, read);
+            if (admitsAllKeys || read.getSlots().getServingCount() <= MAX_FILTERED_PARTITION_COUNT) {
+                sampleTests(tests, read);
+            }
             ReplicatedFilter filter = cache.filters.findFilter(tests);
             return filter != null || admitsAllKeys
                     ? new RowLookup(rows.query(), names, filter, read.getResults(), resultBuffer)

@@ -18,6 +18,7 @@ import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.model.schema.SchemaSpec;
+import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.NodeRole;
@@ -433,6 +434,19 @@ class FrontCacheTest {
         assertThat(readFromCache(listMatches(ids, 7L))).isEqualTo(List.of());
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {64, 65})
+    void selectsFiltersOnlyWithFewPartitionsInTheScopeOfFilters(int partitionCount) {
+        startCluster(
+                SimulatedLayout.SMALL.withShape(new ClusterShape(3, 1, partitionCount, 3, 1)),
+                CacheOptions.Scope.FILTERS,
+                _ -> {});
+
+        warmUp(listMatches(List.of(vertex, remote), 7L));
+
+        assertThat(getCount("syncs") > 0).isEqualTo(partitionCount <= 64);
+    }
+
     @Test
     void followsTheStreamsOnlyWhileItHasAFilterInTheScopeOfFilters() {
         startCluster(CacheOptions.Scope.FILTERS, _ -> {});
@@ -455,10 +469,13 @@ class FrontCacheTest {
     }
 
     private void startCluster(CacheOptions.Scope scope, Consumer<ClusterNode> prepareNode) {
+        startCluster(SimulatedLayout.SMALL, scope, prepareNode);
+    }
+
+    private void startCluster(SimulatedLayout layout, CacheOptions.Scope scope, Consumer<ClusterNode> prepareNode) {
         cluster = new SimulatedCluster(
                 simulation,
-                SimulatedLayout.SMALL.withFrontCache(
-                        new CacheOptions(scope, 1 << 20, 4, 16, 64, Duration.ofMillis(100), 2)));
+                layout.withFrontCache(new CacheOptions(scope, 1 << 20, 4, 16, 64, Duration.ofMillis(100), 2)));
         cluster.getNodes().forEach(prepareNode);
         cluster.waitUntilReady(TIMEOUT);
         simulation.await(
@@ -481,7 +498,7 @@ class FrontCacheTest {
     }
 
     private ElementId addVertex(int partition) {
-        ElementId id = LongStream.range(0, 100)
+        ElementId id = LongStream.range(0, 1_000)
                 .mapToObj(number -> ElementId.of("v" + number))
                 .filter(candidate -> cluster.getInitialSlots().getPartition(candidate.getSlot()) == partition)
                 .findFirst()
