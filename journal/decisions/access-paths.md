@@ -24,6 +24,8 @@ Each row is the gain of one rule by itself. The host was overloaded, so no time 
 
 With 20 million edges and a hub of 463,668 payments, every row reads the same number of keys. There, 100 injected emails read 200 keys, as `within()` does, and a pair by a unique value reads 3. `AccessPathCostTest` keeps these and about 80 other spellings within three times their reference form.
 
+On commit 59cbc4fb, one run of 18 such queries at 20 million edges without replication stayed within that bound. `DifferentialTest` agreed with TinkerGraph on 101,750 fresh queries with indexes and 101,750 without, and 1,979 Gherkin scenarios passed, as before.
+
 ## One analysis instead of patterns
 
 `ValueTracker` follows the steps after a read, and says where a value comes from: a property of the element, its id, an end of the edge, or the input row. The order rule asks
