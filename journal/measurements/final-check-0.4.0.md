@@ -32,6 +32,7 @@ stalled for seconds. Its saved history was clean. At a normal priority it passed
 | --- | --- | --- |
 | 400 with `--lose-majority`, from 44100001 | 86901116 | 399 pass; the other is above |
 | 400 with `--expiry`, from 44200001 | 86901116 | Pass |
+| 200 with `--lose-majority`, from 44300001 | 3b51d6d9 | Pass |
 
 ## Named scenarios
 
@@ -50,6 +51,7 @@ No history had a wrong answer or a lost write. The clusters had two front server
 | `slow_nodes` | d64148a0 | **Misses** the p99 limit with the delay of 420 ms at a load average of 54: the leaderships moved after 10 s, and the p99 then stayed at 24 to 83 ms, against 28 to 36 before |
 | The same at a load average of 20 | d64148a0 | Passes; the p99 is back after 7, 7 and 9 s, against a limit of 10 |
 | `index_backlog` on 7 reserved cores, with 3 storage nodes | d64148a0 | Passes; 4.2 million updates drain in 6.2 s |
+| `slow_rebuild` on a tmpfs, without warm-up | 3b51d6d9 | The first rebuild passes. The second has **no result:** the run was stopped 4.5 minutes into it, at load averages of 77 to 119 |
 
 ## 240 processes
 
@@ -62,6 +64,7 @@ largest fault, which killed all 120 storage nodes. The load average was above 13
 
 | Check, with TLS | Commit | Result |
 | --- | --- | --- |
+| The fault runner for 30 minutes, with 8 nodes, 200,000 edges and 1,000 benchmark operations/s | 68d4f9ec | Passes: 62 faults of all 21 kinds, 352,990 successful requests, 3 restored backups |
 | The black-box checker: 10 workloads, 16 kinds of fault, and a feed reader that was killed 24 times | 68d4f9ec | Clean: 28 faults, 113,377 successful requests, 49,818 feed lines |
 | The same from the real 2bbef676 forward, back, forward and finalized, with 8 workloads | 68d4f9ec | Clean: 39,014 successful requests |
 | The same with a front cache of 25%, 4 rounds of splits, old and empty disks, and the feed | 3b51d6d9 | Clean: 15 faults, 42,699 successful requests, 16,199 feed lines |
