@@ -34,6 +34,25 @@ and 29,255 in 10 s at 7,000/s with `--warm-up=16`. The second went on to fail 57
 **The copy rate** of the eight splits at 18,000/s with all changes has a median of 96,000 keys/s, and is 61,000 at worst. A partition of 125 million edges has 284 million keys, and so takes 49 to 77 minutes, if the rate holds beyond the memory.
 On the saturated cores the pacer fell to 22,000 keys/s, which would be 3.6 hours.
 
+## 3 nodes grown to 9, against 9, on an idle machine
+
+`51bcad5c` on 32 cores, with at most 0.1% stolen in the reported trials. There is one complete pair; a time limit ended the third run before its second search and its verification.
+
+```sh
+EDGES=1000000 LAUNCH_CORES=3-25 GROWTH_SECONDS=150 SEARCH_RATE=16000 TRIAL_SECONDS=3 bench/scripts/growth.sh /tmp/growth 8000 created grown created
+```
+
+| Highest operations/s | Created | Grown | Created |
+| --- | --- | --- | --- |
+| Within the standard limits | 37,125 | 15,500 | 38,250 |
+| Within a p99 of 100 ms | 77,625 | 74,250 | |
+
+**The grown cluster reaches 96% within 100 ms, but only 42% within the standard limits, against a goal of 90%.** Its first trial there, at 16,000/s, had a p99 of 26 ms, which ended the ascent.
+The other search gave it 17, 21, 32 and 35 ms at 16,000, 24,000, 36,000 and 54,000/s, against 34, 17, 20 and 28 for the created cluster. Both stay near the limit over a wide range of rates, so trials of 3 s decide little,
+but the grown one was slower at the three higher rates.
+
+No request failed during the six splits, at 8,000/s, and the slowest took 148 ms. The sources were frozen for 13 to 71 ms, and each split copied 36,000 to 114,000 keys/s, which would be 42 minutes to 2.2 hours for 125 million edges.
+
 ## Earlier runs, on an overloaded host
 
 Commit dc288bbd, `bench/scripts/growth.sh`, 1,000,000 edges, one front server and two index nodes. The runs had 7 or 14 reserved cores of a host with 32, whose other cores and disk were busy (load 60 to 100).
