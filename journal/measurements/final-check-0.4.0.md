@@ -68,6 +68,7 @@ largest fault, which killed all 120 storage nodes. The load average was above 13
 | The black-box checker: 10 workloads, 16 kinds of fault, and a feed reader that was killed 24 times | 68d4f9ec | Clean: 28 faults, 113,377 successful requests, 49,818 feed lines |
 | The same from the real 2bbef676 forward, back, forward and finalized, with 8 workloads | 68d4f9ec | Clean: 39,014 successful requests |
 | The same with a front cache of 25%, 4 rounds of splits, old and empty disks, and the feed | 3b51d6d9 | Clean: 15 faults, 42,699 successful requests, 16,199 feed lines |
+| The fault runner from the real 2bbef676 forward, back, forward and finalized | 3b51d6d9 | Passes, with 178,666 successful operations during the upgrade, and a round of faults after it |
 
 ## Old bugs
 
