@@ -100,3 +100,7 @@ The random queries ran on two clusters of real processes, with and without index
 | Changed tests | The cost rows of cd6c1e6f, and `AutomaticSplitTest` | Follow the deliberate changes |
 
 The first form of `thresholds` was clean without one hit, since its queries ran on the fallback, whose `has()` after `out()` starts no filter. Only the cache's metrics showed that.
+
+## Seeds with splits
+
+6,000 fresh seeds from 9100001 pass with `--splits` on 3b51d6d9. The goal was 20,000; the host had no time for more. 16,000 others had passed before the copy's pacing and the filters changed.
