@@ -491,7 +491,6 @@ class ReadRoutingTest {
                 .allMatch(message -> message.getMethod().workClass() == WorkClass.BACKGROUND);
     }
 
-    /** Reads partition 1 repeatedly, and returns the target of each request. */
     /** Each read then waits about 40 ms on its storage node, behind tasks that queue themselves again. */
     private void congestStorageNodes() {
         for (ClusterNode node : cluster.getNodes(NodeRole.STORAGE)) {
@@ -504,6 +503,7 @@ class ReadRoutingTest {
         }
     }
 
+    /** Reads partition 1 repeatedly, and returns the target of each request. */
     private List<SimulatedNode> readFor(Duration duration) {
         readRequests.clear();
         for (long startNanos = simulation.getNanos(); getTimeSince(startNanos).compareTo(duration) < 0; ) {
