@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.stratagraph</groupId>
     <artifactId>stratagraph-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>stratagraph-raft</artifactId>
   <description>Consensus core and the shared write-ahead log.</description>

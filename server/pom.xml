@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.stratagraph</groupId>
     <artifactId>stratagraph-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>stratagraph-server</artifactId>
   <description>The entry point of a node, and its JVM options.</description>

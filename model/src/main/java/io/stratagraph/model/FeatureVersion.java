@@ -13,10 +13,12 @@ public enum FeatureVersion {
     /** Release 0.3.0: the messages of wire version 4, with which a commit validates the searches of its transaction. */
     SEARCH_VALIDATION,
     /** Release 0.4.0: the messages of wire version 5. Code tests for each of its features with the predicate that names it. */
-    ONLINE_GROWTH;
+    ONLINE_GROWTH,
+    /** Release 0.5.0: the messages of wire version 6. Code tests for each of its features with the predicate that names it. */
+    EXACT_RECOVERY;
 
     /** The highest version that this release supports. */
-    public static final FeatureVersion LATEST = ONLINE_GROWTH;
+    public static final FeatureVersion LATEST = EXACT_RECOVERY;
 
     /** The lowest version under which this release serves. Its metadata leader raises an earlier one first. */
     public static final FeatureVersion OLDEST_SERVED = SEARCH_VALIDATION;

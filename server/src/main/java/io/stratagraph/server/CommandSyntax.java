@@ -9,7 +9,7 @@ import picocli.CommandLine;
 /** The parsing rules that {@code node run} shares with all other commands. */
 public final class CommandSyntax {
     /** The output of {@code --version}. */
-    public static final String VERSION = "Stratagraph 0.4.0";
+    public static final String VERSION = "Stratagraph 0.5.0";
 
     private static final char REPLACEMENT_CHARACTER = 0xFFFD;
 

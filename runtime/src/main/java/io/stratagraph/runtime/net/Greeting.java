@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Greeting(int maxWireVersion, int minWireVersion, ClusterId clusterId, byte[] nonce) {
     static final int MIN_WIRE_VERSION = 4;
-    static final int MAX_WIRE_VERSION = 5;
+    static final int MAX_WIRE_VERSION = 6;
     static final int NONCE_BYTES = 32;
     static final int BYTES = 3 * Integer.BYTES + Long.BYTES + NONCE_BYTES;
 

@@ -99,14 +99,14 @@ class RollingUpgradeTest {
     private void upgradeCluster(ClusterUnderTest cluster, String nextClassPath) throws Exception {
         restartNodes(cluster, RESTART_BATCHES.subList(0, 1), nextClassPath);
         assertThat(cluster.runCommand("cluster", "upgrade", "finalize").output())
-                .contains("5=[", "Upgrade the older ones");
+                .contains("6=[", "Upgrade the older ones");
         assertThat(cluster.runCommand("cluster", "status").output())
-                .contains("1-4", "1-5", "An upgrade is in progress");
+                .contains("1-5", "1-6", "An upgrade is in progress");
         restartNodes(cluster, RESTART_BATCHES.subList(1, 3), nextClassPath);
         restartNodes(cluster, RESTART_BATCHES, CLASS_PATH);
         restartNodes(cluster, RESTART_BATCHES, nextClassPath);
         assertThat(cluster.runCommand("cluster", "upgrade", "finalize").output())
-                .contains("Feature version 5 is active");
+                .contains("Feature version 6 is active");
         // The second run changes nothing, and waits for a heartbeat, whose response announces the new map to each node.
         cluster.runCommand("cluster", "upgrade", "finalize").requireSuccess();
 
@@ -117,7 +117,7 @@ class RollingUpgradeTest {
             assertThat(startNodes(cluster, List.of(name), CLASS_PATH)).isNotZero();
             assertThat(cluster.getLauncher().getDirectory().resolve("logs/" + name + ".log"))
                     .content()
-                    .contains("has featureVersion=5, but the release of node=%s supports featureVersions=1-4"
+                    .contains("has featureVersion=6, but the release of node=%s supports featureVersions=1-5"
                             .formatted(name));
         }
         assertThat(describeFiles(cluster.getDataDirectory("storage1"), cluster.getDataDirectory("index1")))
