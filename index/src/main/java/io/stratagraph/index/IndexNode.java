@@ -155,8 +155,10 @@ public final class IndexNode implements AutoCloseable {
                 IndexMethods.GET_STATUS,
                 (peer, shardId) ->
                         CompletableFuture.completedFuture(getReplica(shardId).getStatus()));
-        rpc.register(
-                IndexMethods.REBUILD, (peer, shardId) -> getReplica(shardId).rebuild());
+        view.getLeases()
+                .registerHandler(
+                        IndexMethods.REBUILD,
+                        (peer, shardId) -> getReplica(shardId).rebuild());
         rpc.register(AuditMethods.OPEN, (peer, key) -> getAudits(key).open(key));
         rpc.register(
                 AuditMethods.ALIGN,

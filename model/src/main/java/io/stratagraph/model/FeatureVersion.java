@@ -94,4 +94,9 @@ public enum FeatureVersion {
     public boolean hasStableTimestamps() {
         return includes(ONLINE_GROWTH);
     }
+
+    /** Returns whether every node issues leases for destructive requests, so that none is sent without one. */
+    public boolean hasRequestLeases() {
+        return includes(EXACT_RECOVERY);
+    }
 }

@@ -44,7 +44,7 @@ final class StorageLoop implements AutoCloseable {
         this.partitions = new PartitionHost(runtime, view, raftHost, store, partitionOptions);
         this.placement = new PlacementAgent(runtime, view, raftHost, partitions::getRequestCount);
         this.consents = new ElectionConsentService(config.name(), raftHost);
-        consents.registerHandlers(runtime.getRpc());
+        consents.registerHandlers(view.getLeases());
     }
 
     /** Returns the loop's handle of the state store, which all loops share. */

@@ -7,10 +7,10 @@ import io.stratagraph.protocol.audit.ReplicaReport.Mismatch;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.ElectionConsentProtocol;
 import io.stratagraph.protocol.cluster.ElectionConsentProtocol.Replica;
+import io.stratagraph.protocol.cluster.RequestLeases;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.RpcException;
-import io.stratagraph.runtime.RpcMethod;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -108,7 +108,7 @@ final class ReplicaRefill {
 
     @SuppressWarnings("NullAway") // null is the only value of Void.
     private CompletableFuture<Optional<Replica>> fetchCompleteReplica(String node) {
-        return callNode(node, ElectionConsentProtocol.GET_INVENTORY, null)
+        return convertLinkFailure(node, createChannel(node).call(ElectionConsentProtocol.GET_INVENTORY, null))
                 .thenApply(inventory -> inventory.replicas().stream()
                         .filter(replica -> replica.partition() == partition
                                 && replica.nodeName().equals(node)
@@ -126,29 +126,36 @@ final class ReplicaRefill {
         if (next.isEmpty()) {
             return CompletableFuture.completedFuture(true);
         }
-        cancellationCheck.run();
         String node = next.get();
-        return callNode(node, GraphAuditMethods.DISCARD_REPLICA, new DiscardRequest(partition, sourceNodes))
-                .thenApply(isDiscarded -> {
-                    if (isDiscarded) {
-                        LOG.warn("Replacing the damaged replica of partition={} on node={}", partition, node);
-                        damagedNodes.remove(node);
-                    } else if (++refusalCount == MAX_REFUSAL_COUNT) {
-                        throw StratagraphException.retryable(
-                                "None of the intact nodes=%s took over partition=%d".formatted(sourceNodes, partition));
-                    }
-                    return false;
-                });
+        CompletableFuture<Boolean> discard = view.getLeases()
+                .callWithLease(
+                        createChannel(node),
+                        GraphAuditMethods.DISCARD_REPLICA,
+                        new DiscardRequest(partition, sourceNodes),
+                        cancellationCheck);
+        return convertLinkFailure(node, discard).thenApply(isDiscarded -> {
+            if (isDiscarded) {
+                LOG.warn("Replacing the damaged replica of partition={} on node={}", partition, node);
+                damagedNodes.remove(node);
+            } else if (++refusalCount == MAX_REFUSAL_COUNT) {
+                throw StratagraphException.retryable(
+                        "None of the intact nodes=%s took over partition=%d".formatted(sourceNodes, partition));
+            }
+            return false;
+        });
     }
 
-    private <Q, R> CompletableFuture<R> callNode(String node, RpcMethod<Q, R> method, Q request) {
-        return runtime.getRpc()
-                .call(view.getRouter().getAddress(node), method, request, CALL_TIMEOUT_NANOS)
-                .exceptionallyCompose(error -> CompletableFuture.failedFuture(
-                        Futures.unwrap(error) instanceof RpcException failure
-                                ? StratagraphException.retryable(
-                                        "The replicas of partition=%d are not all replaced, because node=%s did not respond: %s"
-                                                .formatted(partition, node, failure.getMessage()))
-                                : error));
+    private RequestLeases.Channel createChannel(String node) {
+        return RequestLeases.Channel.createDirect(
+                runtime.getRpc(), view.getRouter().getAddress(node), CALL_TIMEOUT_NANOS);
+    }
+
+    private <R> CompletableFuture<R> convertLinkFailure(String node, CompletableFuture<R> call) {
+        return call.exceptionallyCompose(error -> CompletableFuture.failedFuture(
+                Futures.unwrap(error) instanceof RpcException failure
+                        ? StratagraphException.retryable(
+                                "The replicas of partition=%d are not all replaced, because node=%s did not respond: %s"
+                                        .formatted(partition, node, failure.getMessage()))
+                        : error));
     }
 }

@@ -54,6 +54,7 @@ public final class ClusterView implements AutoCloseable {
     private final ClusterSelector selector;
     private final DecommissionedNodes decommissionedNodes;
     private final NodeReadiness readiness;
+    private final RequestLeases leases;
     private final List<Consumer<ClusterMap>> listeners = new ArrayList<>();
     private final NodeAddresses addresses;
 
@@ -77,6 +78,7 @@ public final class ClusterView implements AutoCloseable {
         this.selector = new ClusterSelector(runtime, config);
         this.decommissionedNodes = new DecommissionedNodes(runtime, this);
         this.readiness = new NodeReadiness(runtime.getLoop(), config);
+        this.leases = new RequestLeases(runtime, this::getMap);
         runtime.getRpc().getMembership().addRefusalListener(runtime.getLoop(), peer -> {
             if (!isReady()) {
                 selector.onPeerRefused(peer);
@@ -228,6 +230,10 @@ public final class ClusterView implements AutoCloseable {
         return config;
     }
 
+    public RequestLeases getLeases() {
+        return leases;
+    }
+
     public PartitionRouter getRouter() {
         return router;
     }
@@ -355,22 +361,31 @@ public final class ClusterView implements AutoCloseable {
         return getTimestamp().thenCompose(ignored -> callKnownLeader(method, request, LEADER_CALL_TIMEOUT_NANOS));
     }
 
-    /** Like {@link #callMetadataLeader}, and repeats a failed call if another node has become the leader meanwhile. */
-    public <Q, R> CompletableFuture<R> callAcrossLeaders(RpcMethod<Q, R> method, Q request) {
-        return callAcrossLeaders(method, request, () -> {});
+    /** Like {@link #callMetadataLeader}, for a destructive request; see {@link RequestLeases#callWithLease}. */
+    public <Q, R> CompletableFuture<R> callMetadataLeader(
+            RpcMethod<Q, R> method, Q request, Runnable cancellationCheck) {
+        return getTimestamp().thenCompose(_ -> callKnownLeaderWithLease(method, request, cancellationCheck));
     }
 
-    /** Runs {@code cancellationCheck}, which may throw, before each call. */
+    /** Like {@link #callMetadataLeader}, and repeats a failed call if another node has become the leader meanwhile. */
+    public <Q, R> CompletableFuture<R> callAcrossLeaders(RpcMethod<Q, R> method, Q request) {
+        return repeatAcrossLeaders(() -> callKnownLeader(method, request, LEADER_CALL_TIMEOUT_NANOS));
+    }
+
+    /** Like the other {@code callAcrossLeaders}, for a destructive request; see {@link RequestLeases#callWithLease}. */
     public <Q, R> CompletableFuture<R> callAcrossLeaders(
             RpcMethod<Q, R> method, Q request, Runnable cancellationCheck) {
+        return repeatAcrossLeaders(() -> callKnownLeaderWithLease(method, request, cancellationCheck));
+    }
+
+    private <R> CompletableFuture<R> repeatAcrossLeaders(Supplier<CompletableFuture<R>> call) {
         return getTimestamp().thenCompose(_ -> {
-            cancellationCheck.run();
             String leaderName = timestamps.getLeaderName();
-            return callKnownLeader(method, request, LEADER_CALL_TIMEOUT_NANOS)
+            return call.get()
                     .exceptionallyCompose(error -> getTimestamp()
                             .thenCompose(_ -> Objects.equals(leaderName, timestamps.getLeaderName())
                                     ? CompletableFuture.failedFuture(error)
-                                    : callAcrossLeaders(method, request, cancellationCheck)));
+                                    : repeatAcrossLeaders(call)));
         });
     }
 
@@ -384,9 +399,7 @@ public final class ClusterView implements AutoCloseable {
 
     /** Runs {@code cancellationCheck}, which may throw, before the request is sent. */
     public CompletableFuture<DecommissionProgress> decommissionNode(String nodeName, Runnable cancellationCheck) {
-        return getTimestamp()
-                .thenRun(cancellationCheck)
-                .thenCompose(_ -> callKnownLeader(MetadataProtocol.DECOMMISSION, nodeName, LEADER_CALL_TIMEOUT_NANOS));
+        return callMetadataLeader(MetadataProtocol.DECOMMISSION, nodeName, cancellationCheck);
     }
 
     public MajorityRecovery createMajorityRecovery() {
@@ -400,14 +413,27 @@ public final class ClusterView implements AutoCloseable {
     }
 
     private <Q, R> CompletableFuture<R> callKnownLeader(RpcMethod<Q, R> method, Q request, long timeoutNanos) {
+        return convertLinkFailure(method, timestamps.callLeader(method, request, timeoutNanos));
+    }
+
+    private <Q, R> CompletableFuture<R> callKnownLeaderWithLease(
+            RpcMethod<Q, R> method, Q request, Runnable cancellationCheck) {
+        RequestLeases.Channel channel = new RequestLeases.Channel() {
+            @Override
+            public <A, B> CompletableFuture<B> call(RpcMethod<A, B> calledMethod, A body) {
+                return timestamps.callLeader(calledMethod, body, LEADER_CALL_TIMEOUT_NANOS);
+            }
+        };
+        return convertLinkFailure(method, leases.callWithLease(channel, method, request, cancellationCheck));
+    }
+
+    private <R> CompletableFuture<R> convertLinkFailure(RpcMethod<?, R> method, CompletableFuture<R> call) {
         String leaderName = timestamps.getLeaderName();
-        return timestamps
-                .callLeader(method, request, timeoutNanos)
-                .exceptionallyCompose(error -> CompletableFuture.failedFuture(
-                        Futures.unwrap(error) instanceof RpcException failure
-                                ? StratagraphException.retryable("Metadata leader=%s did not respond to method=%s: %s"
-                                        .formatted(leaderName, method, failure.getMessage()))
-                                : error));
+        return call.exceptionallyCompose(error -> CompletableFuture.failedFuture(
+                Futures.unwrap(error) instanceof RpcException failure
+                        ? StratagraphException.retryable("Metadata leader=%s did not respond to method=%s: %s"
+                                .formatted(leaderName, method, failure.getMessage()))
+                        : error));
     }
 
     private void onReplicasAnnounced(List<NodeInfo> nodes) {

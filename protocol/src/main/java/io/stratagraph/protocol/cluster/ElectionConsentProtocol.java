@@ -11,7 +11,7 @@ public final class ElectionConsentProtocol {
     public static final RpcMethod<Void, Inventory> GET_INVENTORY =
             RpcMethod.of(31, "getReplicaInventory", Void.class, Inventory.class).withWorkClass(WorkClass.COMMIT);
 
-    /** One-way; the next inventory shows the effect. */
+    /** Needs a {@linkplain RequestLeases lease}. The next inventory shows the effect. */
     public static final RpcMethod<ElectionConsent, Void> GIVE_CONSENT = RpcMethod.of(
                     32, "giveElectionConsent", ElectionConsent.class, Void.class)
             .withWorkClass(WorkClass.COMMIT)

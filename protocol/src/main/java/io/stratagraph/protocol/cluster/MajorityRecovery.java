@@ -64,13 +64,13 @@ public final class MajorityRecovery {
 
     /** Changes nothing, and never fails. */
     public CompletableFuture<Progress> findOutages() {
-        Round round = new Round(new Request(List.of(), List.of(), 0));
+        Round round = new Round(new Request(List.of(), List.of(), 0), () -> {});
         return round.collectInventories().thenCompose(_ -> round.reviewLoss(round.assessPartitions(false), false));
     }
 
     /** Sends the consents that {@code request} allows. Never fails. */
     public CompletableFuture<Progress> poll(Request request) {
-        Round round = new Round(request);
+        Round round = new Round(request, () -> {});
         return round.collectInventories().thenCompose(_ -> round.resumePartitions());
     }
 
@@ -79,7 +79,7 @@ public final class MajorityRecovery {
      * or if {@code cancellationCheck} throws.
      */
     public CompletableFuture<Progress> validateAndPoll(Request request, Runnable cancellationCheck) {
-        Round round = new Round(request);
+        Round round = new Round(request, cancellationCheck);
         return round.collectInventories()
                 .thenCompose(_ -> round.validateLostNodes())
                 .thenRun(cancellationCheck)
@@ -88,6 +88,8 @@ public final class MajorityRecovery {
 
     private final class Round {
         private final Request request;
+        private final Runnable cancellationCheck;
+        private final List<CompletableFuture<Void>> consentCalls = new ArrayList<>();
         private final Map<String, NodeAddress> askedNodes = new HashMap<>();
         private final Map<String, Inventory> inventories = new TreeMap<>();
         /** The relay of each node that responds only through one. */
@@ -104,8 +106,9 @@ public final class MajorityRecovery {
         /** Whether a storage node has a stored map. They are asked only while the metadata partition does not serve. */
         private boolean hasStoredMap;
 
-        Round(Request request) {
+        Round(Request request, Runnable cancellationCheck) {
             this.request = request;
+            this.cancellationCheck = cancellationCheck;
         }
 
         CompletableFuture<?> collectInventories() {
@@ -113,7 +116,9 @@ public final class MajorityRecovery {
         }
 
         CompletableFuture<Progress> resumePartitions() {
-            return reviewLoss(assessPartitions(true), request.lostNodes().isEmpty());
+            Progress progress = assessPartitions(true);
+            return Futures.collectAll(consentCalls)
+                    .thenCompose(_ -> reviewLoss(progress, request.lostNodes().isEmpty()));
         }
 
         /** Only a running node is refused for lack of other nodes. A map that is not current may lack a voter. */
@@ -201,7 +206,7 @@ public final class MajorityRecovery {
                     || !(waitsForCheck || map.recovery().phase() == Recovery.Phase.CHECKING)) {
                 return CompletableFuture.completedFuture(progress);
             }
-            return sendRequest(
+            return sendWithLease(
                             metadataLeaderName,
                             RecoveryMethods.REVIEW_LOSS,
                             new RecoveryMethods.PartitionIds(request.acceptedPartitions()))
@@ -259,14 +264,9 @@ public final class MajorityRecovery {
                             : Map.of();
                 case MAP_MISSING, MAJORITY_UNREACHABLE, LAST_REPLICA_UNREACHABLE, UNRECOVERABLE -> Map.of();
             };
-            consents.forEach((name, consent) -> {
-                NodeAddress relay = relays.get(name);
-                if (relay == null) {
-                    rpc.send(getAddress(name), ElectionConsentProtocol.GIVE_CONSENT, consent);
-                } else {
-                    Forwarding.send(rpc, relay, name, ElectionConsentProtocol.GIVE_CONSENT, consent);
-                }
-            });
+            consents.forEach((name, consent) ->
+                    consentCalls.add(sendWithLease(name, ElectionConsentProtocol.GIVE_CONSENT, consent)
+                            .exceptionally(_ -> null)));
         }
 
         private long chooseEpoch() {
@@ -378,6 +378,16 @@ public final class MajorityRecovery {
             return relay == null
                     ? rpc.call(getAddress(name), method, body, CALL_TIMEOUT_NANOS)
                     : Forwarding.call(rpc, relay, name, method, body, CALL_TIMEOUT_NANOS);
+        }
+
+        private <Q, R> CompletableFuture<R> sendWithLease(String name, RpcMethod<Q, R> method, Q body) {
+            RequestLeases.Channel channel = new RequestLeases.Channel() {
+                @Override
+                public <A, B> CompletableFuture<B> call(RpcMethod<A, B> calledMethod, A calledBody) {
+                    return sendRequest(name, calledMethod, calledBody);
+                }
+            };
+            return view.getLeases().callWithLease(channel, method, body, cancellationCheck);
         }
 
         private NodeAddress getAddress(String name) {

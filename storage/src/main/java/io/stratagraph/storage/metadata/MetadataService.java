@@ -174,27 +174,33 @@ public final class MetadataService implements AutoCloseable {
         rpc.registerOneWay(
                 RecoveryMethods.REQUEST_RECOVERY,
                 (peer, partition) -> requireLeader().getRecovery().requestRecovery(partition));
-        rpc.register(
-                RecoveryMethods.REVIEW_LOSS,
-                (_, accepted) -> requireLeader()
-                        .getRecovery()
-                        .reviewLoss(accepted.ids())
-                        .thenApply(RecoveryMethods.PartitionIds::new));
+        view.getLeases()
+                .registerHandler(
+                        RecoveryMethods.REVIEW_LOSS,
+                        (_, accepted) -> requireLeader()
+                                .getRecovery()
+                                .reviewLoss(accepted.ids())
+                                .thenApply(RecoveryMethods.PartitionIds::new));
         rpc.register(
                 MetadataProtocol.GET_TIMESTAMP,
                 (_, request) -> handleTimestampRequest(StableRequest.withoutLag(request))
                         .thenApply(StableResponse::response));
         rpc.register(MetadataProtocol.GET_STABLE_TIMESTAMP, (_, request) -> handleTimestampRequest(request));
         rpc.register(MetadataProtocol.HEARTBEAT, (peer, heartbeat) -> handleHeartbeat(heartbeat));
-        rpc.register(
-                MetadataProtocol.SET_SCHEMA, (peer, schema) -> requireLeader().setSchema(schema));
+        view.getLeases()
+                .registerHandler(
+                        MetadataProtocol.SET_SCHEMA,
+                        (peer, schema) -> requireLeader().setSchema(schema));
         rpc.register(
                 MetadataProtocol.GET_STATUS, (peer, request) -> requireLeader().getStatus());
-        rpc.register(
-                MetadataProtocol.FINALIZE_UPGRADE, (_, _) -> requireLeader().finalizeUpgrade());
-        rpc.register(
-                MetadataProtocol.DECOMMISSION,
-                (peer, nodeName) -> requireLeader().decommissionNode(nodeName));
+        view.getLeases()
+                .registerHandler(
+                        MetadataProtocol.FINALIZE_UPGRADE,
+                        (_, _) -> requireLeader().finalizeUpgrade());
+        view.getLeases()
+                .registerHandler(
+                        MetadataProtocol.DECOMMISSION,
+                        (peer, nodeName) -> requireLeader().decommissionNode(nodeName));
     }
 
     private CompletableFuture<StableResponse> handleTimestampRequest(StableRequest stableRequest) {

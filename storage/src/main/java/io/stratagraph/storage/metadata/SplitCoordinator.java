@@ -76,7 +76,7 @@ public final class SplitCoordinator implements AutoCloseable {
         this.usage = new UsageProbe(runtime.getRpc());
         this.collector = new RetiredPartitionCollector(runtime.getRpc(), usage, new CommonCommit(runtime, view));
         this.timer = runtime.getLoop().scheduleRepeating(TICK_NANOS, this::runTick);
-        runtime.getRpc().register(SplitMethods.SPLIT, (_, request) -> requestSplit(request));
+        view.getLeases().registerHandler(SplitMethods.SPLIT, (_, request) -> requestSplit(request));
         runtime.getRpc().register(SplitMethods.END_TRANSFER, (_, end) -> endTransfer(end));
     }
 

@@ -114,7 +114,7 @@ public final class PartitionHost implements AutoCloseable {
                         "Encoded changes retained in the feed logs, before compression",
                         state -> state.getFeedLog().getRetainedByteCount()));
         this.maintenanceTimer = runtime.getLoop().scheduleRepeating(MAINTENANCE_PERIOD_NANOS, this::runMaintenance);
-        new PartitionServer(this, scans).registerHandlers(runtime);
+        new PartitionServer(this, scans).registerHandlers(runtime, view.getLeases());
         new ReadServer(this, runtime.getLoop()).registerHandlers(runtime.getRpc());
         Forwarding.registerHandler(runtime, view);
         new ExpiryServer(runtime, this).registerHandlers(view.getConfig().name());

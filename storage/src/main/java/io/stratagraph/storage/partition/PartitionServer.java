@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.stratagraph.protocol.audit.GraphAuditMethods;
 import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
 import io.stratagraph.protocol.cluster.RecoveryMethods;
+import io.stratagraph.protocol.cluster.RequestLeases;
 import io.stratagraph.protocol.feed.FeedMethods;
 import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.index.PullRequest;
@@ -47,7 +48,7 @@ final class PartitionServer {
         this.scans = scans;
     }
 
-    void registerHandlers(NodeRuntime runtime) {
+    void registerHandlers(NodeRuntime runtime, RequestLeases leases) {
         Rpc rpc = runtime.getRpc();
         AdvisoryLocks advisoryLocks = new AdvisoryLocks(runtime.getLoop());
         rpc.register(TransactionMethods.ACQUIRE_ADVISORY_LOCK, (_, lock) -> advisoryLocks.acquire(lock));
@@ -76,7 +77,7 @@ final class PartitionServer {
                 (_, _) -> completedFuture(ReplicaLimits.computeLimits(runtime.getMemoryPool())));
         rpc.register(StorageMethods.GET_LABEL_COUNTS, (_, partition) -> readLabelCounts(partition));
         rpc.register(RecoveryMethods.ADVANCE, (_, request) -> completedFuture(advanceRecovery(request)));
-        rpc.register(
+        leases.registerHandler(
                 GraphAuditMethods.DISCARD_REPLICA,
                 (_, request) -> completedFuture(host.discardReplica(request.partition(), request.sourceNodes())));
         rpc.register(IndexMethods.PULL, (_, request) -> pull(request));

@@ -4,12 +4,13 @@ import io.stratagraph.protocol.cluster.ElectionConsentProtocol;
 import io.stratagraph.protocol.cluster.ElectionConsentProtocol.ElectionConsent;
 import io.stratagraph.protocol.cluster.ElectionConsentProtocol.Inventory;
 import io.stratagraph.protocol.cluster.ElectionConsentProtocol.Replica;
+import io.stratagraph.protocol.cluster.RequestLeases;
 import io.stratagraph.raft.GroupStatus;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.raft.RaftHost;
 import io.stratagraph.raft.ReplicaCondition;
 import io.stratagraph.raft.Survivors;
-import io.stratagraph.runtime.Rpc;
+import java.util.concurrent.CompletableFuture;
 
 /** Serves {@link ElectionConsentProtocol} for the Raft replicas of one loop. */
 public final class ElectionConsentService {
@@ -21,9 +22,11 @@ public final class ElectionConsentService {
         this.host = host;
     }
 
-    public void registerHandlers(Rpc rpc) {
-
-        rpc.registerOneWay(ElectionConsentProtocol.GIVE_CONSENT, (_, consent) -> applyConsent(consent));
+    public void registerHandlers(RequestLeases leases) {
+        leases.registerHandler(ElectionConsentProtocol.GIVE_CONSENT, (_, consent) -> {
+            applyConsent(consent);
+            return CompletableFuture.completedFuture(null);
+        });
     }
 
     /** Returns this loop's part of the node's inventory. */

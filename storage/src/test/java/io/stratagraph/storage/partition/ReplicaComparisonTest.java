@@ -18,6 +18,7 @@ import io.stratagraph.protocol.audit.AuditReport;
 import io.stratagraph.protocol.audit.GraphAudit;
 import io.stratagraph.protocol.audit.GraphAuditMethods;
 import io.stratagraph.protocol.audit.ReplicaReport;
+import io.stratagraph.protocol.cluster.RequestLeases;
 import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.Rpc;
 import io.stratagraph.runtime.RpcException;
@@ -160,7 +161,7 @@ class ReplicaComparisonTest {
         deleteFirstKey(node, 0, VERTEX_SPACE);
         AtomicBoolean isDiscarded = new AtomicBoolean();
         cluster.simulation.getNetwork().addInterceptor(message -> {
-            if (message.getMethod().equals(GraphAuditMethods.DISCARD_REPLICA)
+            if (message.getMethod().equals(RequestLeases.CALL)
                     && !message.isRequest()
                     && cluster.getGroup(node, 0) == null) {
                 isDiscarded.set(true);

@@ -22,6 +22,7 @@ import io.stratagraph.protocol.cluster.MajorityRecovery;
 import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.Outage;
 import io.stratagraph.protocol.cluster.RecoveryMethods;
+import io.stratagraph.protocol.cluster.RequestLeases;
 import io.stratagraph.runtime.RpcMethod;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.simulation.SimulatedMessage;
@@ -103,11 +104,8 @@ class OperatorCommandFaultTest {
 
     private void assertSendsNothingAfterDisconnect(AdminMethod<?, ?> method, byte[] body, RpcMethod<?, ?> change) {
         IndexCluster.HeldMessages changes = cluster.hold(change, SimulatedMessage::isRequest);
-        AdminOperation operation =
-                ClusterOperations.create(front.view, () -> CompletableFuture.completedFuture(List.of())).stream()
-                        .filter(candidate -> candidate.name().equals(method.name()))
-                        .findAny()
-                        .orElseThrow();
+        IndexCluster.HeldMessages leasedChanges = cluster.hold(RequestLeases.CALL, SimulatedMessage::isRequest);
+        AdminOperation operation = findOperation(method);
 
         assertThatThrownBy(() -> front.run(() -> {
                     RequestContext context = front.transactions.createContext(
@@ -118,5 +116,13 @@ class OperatorCommandFaultTest {
                 }))
                 .hasMessageContaining(DISCONNECT_MESSAGE);
         assertThat(changes.messages()).isEmpty();
+        assertThat(leasedChanges.messages()).isEmpty();
+    }
+
+    private AdminOperation findOperation(AdminMethod<?, ?> method) {
+        return ClusterOperations.create(front.view, () -> CompletableFuture.completedFuture(List.of())).stream()
+                .filter(candidate -> candidate.name().equals(method.name()))
+                .findAny()
+                .orElseThrow();
     }
 }

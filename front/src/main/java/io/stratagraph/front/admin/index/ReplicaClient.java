@@ -2,6 +2,7 @@ package io.stratagraph.front.admin.index;
 
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.cluster.ClusterView;
+import io.stratagraph.protocol.cluster.RequestLeases;
 import io.stratagraph.protocol.cluster.ShardPlacement;
 import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.index.ReplicaStatus;
@@ -51,9 +52,27 @@ public final class ReplicaClient {
         runtime.getRpc().send(view.getRouter().getAddress(nodeName), method, request);
     }
 
+    /** Like {@link #call}, for a destructive request; see {@link RequestLeases#callWithLease}. */
+    <Q, R> CompletableFuture<R> callWithLease(
+            String nodeName, RpcMethod<Q, R> method, Q request, long timeoutNanos, Runnable cancellationCheck) {
+        return runAttempts(
+                nodeName,
+                () -> view.getLeases()
+                        .callWithLease(
+                                RequestLeases.Channel.createDirect(
+                                        runtime.getRpc(), view.getRouter().getAddress(nodeName), timeoutNanos),
+                                method,
+                                request,
+                                cancellationCheck));
+    }
+
     <Q, R> CompletableFuture<R> call(String nodeName, RpcMethod<Q, R> method, Q request, long timeoutNanos) {
-        Supplier<CompletableFuture<R>> attempt =
-                () -> runtime.getRpc().call(view.getRouter().getAddress(nodeName), method, request, timeoutNanos);
+        return runAttempts(
+                nodeName,
+                () -> runtime.getRpc().call(view.getRouter().getAddress(nodeName), method, request, timeoutNanos));
+    }
+
+    private static <R> CompletableFuture<R> runAttempts(String nodeName, Supplier<CompletableFuture<R>> attempt) {
         return attempt.get()
                 // The connection may have belonged to an earlier process of the node.
                 .exceptionallyCompose(error -> Futures.unwrap(error) instanceof RpcException failure

@@ -41,8 +41,8 @@ final class ReplicaRebuilder {
     /** Fails as retryable if the rebuild is refused or stalls. {@code cancellationCheck} may throw to prevent it. */
     CompletableFuture<Void> rebuildReplica(int shardId, String nodeName, Runnable cancellationCheck) {
         return requireOtherServingReplica(shardId, nodeName)
-                .thenRun(cancellationCheck)
-                .thenCompose(_ -> client.call(nodeName, IndexMethods.REBUILD, shardId, REBUILD_TIMEOUT_NANOS))
+                .thenCompose(_ -> client.callWithLease(
+                        nodeName, IndexMethods.REBUILD, shardId, REBUILD_TIMEOUT_NANOS, cancellationCheck))
                 .thenCompose(_ -> waitUntilRebuilt(shardId, nodeName, 0, loop.getNanos()));
     }
 

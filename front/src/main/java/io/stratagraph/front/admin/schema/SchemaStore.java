@@ -40,27 +40,31 @@ public final class SchemaStore {
 
     /** Runs {@code cancellationCheck}, which may throw, before each attempt to store the change. */
     CompletableFuture<SchemaChange> apply(SchemaSpec spec, ApplyOptions options, Runnable cancellationCheck) {
-        return update(schema -> {
-                    cancellationCheck.run();
-                    if (spec.feed() != null && !view.getMap().featureVersion().hasChangeFeed()) {
-                        throw StratagraphException.invalidRequest(
-                                "The change feed needs feature version 4; run `cluster upgrade finalize` first");
-                    }
-                    if (!view.getMap().featureVersion().hasCompositeAndEdgeIndexes()
-                            && !spec.indexes().stream()
-                                    .allMatch(index -> index.scope().isVertexProperty())) {
-                        throw StratagraphException.invalidRequest(
-                                "Composite and edge indexes need feature version 4; run `cluster upgrade finalize` first");
-                    }
-                    Plan plan = planChange(schema, spec, options);
-                    if (options.dryRun()) {
-                        return schema;
-                    }
-                    if (!options.allowDrop() && !plan.lostEntries().isEmpty()) {
-                        throw DropGuard.createRefusal(plan.lostEntries(), options.keepExisting());
-                    }
-                    return plan.successor();
-                })
+        return update(
+                        (schema, _) -> {
+                            cancellationCheck.run();
+                            if (spec.feed() != null
+                                    && !view.getMap().featureVersion().hasChangeFeed()) {
+                                throw StratagraphException.invalidRequest(
+                                        "The change feed needs feature version 4; run `cluster upgrade finalize` first");
+                            }
+                            if (!view.getMap().featureVersion().hasCompositeAndEdgeIndexes()
+                                    && !spec.indexes().stream()
+                                            .allMatch(index -> index.scope().isVertexProperty())) {
+                                throw StratagraphException.invalidRequest(
+                                        "Composite and edge indexes need feature version 4; run `cluster upgrade finalize` first");
+                            }
+                            Plan plan = planChange(schema, spec, options);
+                            if (options.dryRun()) {
+                                return schema;
+                            }
+                            if (!options.allowDrop() && !plan.lostEntries().isEmpty()) {
+                                throw DropGuard.createRefusal(plan.lostEntries(), options.keepExisting());
+                            }
+                            return plan.successor();
+                        },
+                        cancellationCheck,
+                        1)
                 .thenApply(before -> {
                     Plan plan = planChange(before, spec, options);
                     return SchemaChange.between(
@@ -81,7 +85,8 @@ public final class SchemaStore {
     CompletableFuture<Boolean> removeDroppingIndexes(Schema settled) {
         return view.callMetadataLeader(
                 MetadataProtocol.SET_SCHEMA,
-                settled.withIndexes(settled.withoutDroppingIndexes().indexes()));
+                settled.withIndexes(settled.withoutDroppingIndexes().indexes()),
+                () -> {});
     }
 
     /**
@@ -89,15 +94,16 @@ public final class SchemaStore {
      * dropping index, and a unique index that it removes becomes one. Returns the schema that it saw last.
      */
     CompletableFuture<Schema> update(UnaryOperator<Schema> change) {
-        return update((schema, _) -> change.apply(schema), 1);
+        return update((schema, _) -> change.apply(schema), () -> {}, 1);
     }
 
     /** Like {@link #update}, but {@code change} also gets the dropping indexes, the latest drop first. */
     CompletableFuture<Schema> updateWithDroppingIndexes(BiFunction<Schema, List<IndexDefinition>, Schema> change) {
-        return update(change, 1);
+        return update(change, () -> {}, 1);
     }
 
-    private CompletableFuture<Schema> update(BiFunction<Schema, List<IndexDefinition>, Schema> change, int attempt) {
+    private CompletableFuture<Schema> update(
+            BiFunction<Schema, List<IndexDefinition>, Schema> change, Runnable cancellationCheck, int attempt) {
         return read().thenCompose(current -> {
             Schema before = current.withoutDroppingIndexes();
             Schema after = change.apply(
@@ -107,7 +113,8 @@ public final class SchemaStore {
                             .toList());
             CompletableFuture<Boolean> stored = after.equals(before)
                     ? CompletableFuture.completedFuture(true)
-                    : view.callMetadataLeader(MetadataProtocol.SET_SCHEMA, after.withDroppingIndexesOf(current));
+                    : view.callMetadataLeader(
+                            MetadataProtocol.SET_SCHEMA, after.withDroppingIndexesOf(current), cancellationCheck);
             return stored.thenCompose(succeeded -> {
                 if (succeeded) {
                     return CompletableFuture.completedFuture(before);
@@ -116,7 +123,7 @@ public final class SchemaStore {
                     throw StratagraphException.retryable(
                             "Other schema changes intervened in each of attemptCount=" + attempt);
                 }
-                return update(change, attempt + 1);
+                return update(change, cancellationCheck, attempt + 1);
             });
         });
     }
