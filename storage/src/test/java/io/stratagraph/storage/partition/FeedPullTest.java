@@ -33,6 +33,8 @@ import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The feed log and its pull, on simulated storage nodes. A test names each transaction by the values that it writes. */
 class FeedPullTest {
@@ -271,6 +273,48 @@ class FeedPullTest {
                 assertThat(page.resultNow().transactions()).hasSize(20);
             }
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-25, 25})
+    void keepsTheLogAcrossAWrongClockOfEachNodeAndAChangeOfLeaders(int errorHours) {
+        FeedCursor start = turnFeedOn(new FeedConfig(640));
+        int valueCount = 0;
+        for (SimulatedNode node : cluster.nodes) {
+            node.setWallClockError(Duration.ofHours(errorHours));
+            commitValues(valueCount, ++valueCount);
+            cluster.runForMillis(15_000);
+            node.setWallClockError(Duration.ZERO);
+        }
+        for (SimulatedNode node : cluster.nodes) {
+            node.setWallClockError(Duration.ofHours(errorHours));
+            restartNode(node);
+            cluster.runForMillis(15_000);
+            node.setWallClockError(Duration.ZERO);
+        }
+
+        assertThat(readValues(start, PAGE_BYTES)).isEqualTo(listValues(0, valueCount));
+    }
+
+    @Test
+    void trimsByAgeAfterAllClocksWereSetBack() {
+        cluster.nodes.forEach(node -> node.setWallClockError(Duration.ofDays(365)));
+        FeedCursor start = turnFeedOn(new FeedConfig(60));
+        commitValues(0, 1);
+        cluster.runForMillis(3_000);
+        cluster.nodes.forEach(node -> node.setWallClockError(Duration.ZERO));
+        cluster.nodes.forEach(this::restartNode);
+        assertThat(readValues(start, PAGE_BYTES)).isEqualTo(listValues(0, 1));
+
+        cluster.runForMillis(120_000);
+
+        assertThatThrownBy(() -> readPage(start, PAGE_BYTES)).hasMessageContaining("expired");
+    }
+
+    private void restartNode(SimulatedNode node) {
+        node.kill();
+        cluster.start(node);
+        cluster.runForMillis(5_000);
     }
 
     @Test

@@ -7,7 +7,7 @@ import io.stratagraph.storage.partition.state.FeedLog.Mark;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** Marks a leader's feed log with its wall clock, and trims it by age and size. No reader delays a trim. */
+/** Marks a leader's feed log with the time, and trims it by age and size. No reader delays a trim. */
 final class FeedRetention {
     /** An entry outlives its retention by up to one interval between marks. */
     private static final int MARKS_PER_LIMIT = 64;
@@ -19,9 +19,11 @@ final class FeedRetention {
     private static final long MIN_RETAINED_BYTES = 1 << 20;
 
     private final LeaderTerm term;
+    private final MarkClock clock;
 
     FeedRetention(LeaderTerm term) {
         this.term = term;
+        this.clock = new MarkClock(term, this::markAndTrim);
     }
 
     /** Proposes nothing once the log of an idle partition is empty. Called about once a second. */
@@ -31,23 +33,24 @@ final class FeedRetention {
         if (config == null || !log.isOn()) {
             return;
         }
-        long nowMillis = term.context.runtime().getEpochMillis();
+        if (!clock.refreshTimes(log)) {
+            return;
+        }
         long retentionMillis = Math.min(
                 TimeUnit.SECONDS.toMillis(config.retentionSeconds()),
                 term.context.options().erasurePeriod().toMillis());
         long maxByteCount = computeMaxByteCount();
         List<Mark> marks = log.getMarks();
         Mark last = marks.getLast();
-        // A clock that was set back must not keep the entries for that much longer.
-        boolean isMarkDue = Math.abs(nowMillis - last.epochMillis())
-                        >= Math.min(retentionMillis / MARKS_PER_LIMIT, MAX_MARK_INTERVAL_MILLIS)
-                || log.getByteCountAfter(last) >= maxByteCount / MARKS_PER_LIMIT;
+        boolean isMarkDue =
+                clock.getAgeMillis(last) >= Math.min(retentionMillis / MARKS_PER_LIMIT, MAX_MARK_INTERVAL_MILLIS)
+                        || log.getByteCountAfter(last) >= maxByteCount / MARKS_PER_LIMIT;
         if (last.epochMillis() == Mark.NO_TIME || (isMarkDue && last.position() < log.getEnd())) {
-            term.batcher.append(new Command.MarkFeed(nowMillis));
+            term.batcher.append(new Command.MarkFeed(clock.getMarkEpochMillis()));
         }
         int index = 0;
         while (index + 1 < marks.size()
-                && (Math.abs(nowMillis - marks.get(index + 1).epochMillis()) >= retentionMillis
+                && (clock.getAgeMillis(marks.get(index + 1)) >= retentionMillis
                         || log.getByteCountAfter(marks.get(index)) > maxByteCount)) {
             index++;
         }
