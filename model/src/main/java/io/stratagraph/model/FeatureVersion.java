@@ -85,6 +85,11 @@ public enum FeatureVersion {
         return includes(ONLINE_GROWTH);
     }
 
+    /** Returns whether the metadata partition records the time and the schema of each timestamp while the change feed is on. */
+    public boolean hasCommitHistory() {
+        return includes(EXACT_RECOVERY);
+    }
+
     /** Returns whether a partition may be split. */
     public boolean hasSplits() {
         return includes(ONLINE_GROWTH);
