@@ -182,6 +182,12 @@ public final class SeedRun {
         indexChecker.waitUntilExact();
         cluster.waitUntilReady(RECOVERY_TIMEOUT);
         waitForSchema();
+        if (!losesMajority && splits.drawOutdatedMap()) {
+            log.accept("phase: outdated map");
+            splits.splitWithOutdatedMap();
+            indexChecker.waitUntilExact();
+            cluster.waitUntilReady(RECOVERY_TIMEOUT);
+        }
         if (!losesMajority && random.nextInt(PARTIAL_FAILURE_SEED_INTERVAL) == 0) {
             log.accept("phase: partial failure");
             new PartialFailure(cluster, log).run(this::checkProgressUnderLoad);

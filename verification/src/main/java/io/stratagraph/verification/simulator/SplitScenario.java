@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SplitScenario implements SimulatedNetwork.Interceptor {
     private static final int MAX_SPLIT_COUNT = 3;
+    private static final int OUTDATED_MAP_SEED_INTERVAL = 3;
     private static final int MAX_AIMED_FAULT_COUNT = 3;
     private static final int MAX_AIMED_REQUEST_COUNT = 200;
     private static final int REQUESTS_PER_HANDOVER = 8;
@@ -46,6 +47,7 @@ final class SplitScenario implements SimulatedNetwork.Interceptor {
     private final RandomGenerator random;
     private final OperatorClient operator;
     private final Runnable requestSender;
+    private final boolean hasShortHistory;
     private final boolean isEnabled;
     private final boolean isAutomatic;
     private final List<CompletableFuture<?>> commands = new ArrayList<>();
@@ -60,7 +62,7 @@ final class SplitScenario implements SimulatedNetwork.Interceptor {
         this.operator = new OperatorClient(cluster);
         this.requestSender = requestSender;
         // With the production history window, a split lasts longer than most faults.
-        boolean hasShortHistory = cluster.getLayout()
+        this.hasShortHistory = cluster.getLayout()
                         .partitionOptions()
                         .historyWindow()
                         .compareTo(PartitionOptions.DEFAULT.historyWindow())
@@ -83,7 +85,9 @@ final class SplitScenario implements SimulatedNetwork.Interceptor {
                     true, SplitPolicy.AUTOMATIC.maxPartitionBytes(), Duration.ofMillis(random.nextInt(1000))));
         }
         for (int count = random.nextInt(MAX_SPLIT_COUNT); count >= 0; count--) {
-            simulation.schedule(random.nextLong(count == 0 ? EARLY_SPLIT_NANOS : period.toNanos()), this::requestSplit);
+            simulation.schedule(
+                    random.nextLong(count == 0 ? EARLY_SPLIT_NANOS : period.toNanos()),
+                    () -> requestSplit(random.nextInt(Slots.SLOT_COUNT)));
         }
     }
 
@@ -104,6 +108,20 @@ final class SplitScenario implements SimulatedNetwork.Interceptor {
                             .getSnapshotTimestamp()
                             .thenApply(_ -> front.view().getMap().slots().listPartitions(SlotTable.State.INCOMING)))));
         }
+    }
+
+    /** Draws whether the seed has an {@link OutdatedMapPhase}, which needs a spare storage node and lasts for a history window. */
+    boolean drawOutdatedMap() {
+        return hasShortHistory
+                && cluster.getNodes(NodeRole.STORAGE).size()
+                        > cluster.getLayout().shape().replicaCount()
+                && random.nextInt(OUTDATED_MAP_SEED_INTERVAL) == 0;
+    }
+
+    /** Needs a cluster whose nodes are all ready. */
+    void splitWithOutdatedMap() {
+        new OutdatedMapPhase(cluster, this::requestSplit).run();
+        finishSplits();
     }
 
     @Override
@@ -136,16 +154,17 @@ final class SplitScenario implements SimulatedNetwork.Interceptor {
         cluster.getNodes(NodeRole.STORAGE).forEach(node -> node.setSplitPolicy(policy));
     }
 
-    /** Splits the partition of a random slot, as {@code cluster split} does. */
-    private void requestSplit() {
-        int slot = random.nextInt(Slots.SLOT_COUNT);
-        commands.add(operator.callWithRetries(
+    /** Splits the partition of {@code slot}, as {@code cluster split} does. */
+    private CompletableFuture<?> requestSplit(int slot) {
+        CompletableFuture<?> command = operator.callWithRetries(
                         front -> front.view().getSnapshotTimestamp().thenApply(_ -> {
                             ClusterMap map = front.view().getMap();
                             SplitMethods.requireSupport(map);
                             return map.getPartitionOfSlot(slot);
                         }))
-                .thenCompose(partition -> operator.callWithRetries(front -> pollSplit(front, partition))));
+                .thenCompose(partition -> operator.callWithRetries(front -> pollSplit(front, partition)));
+        commands.add(command);
+        return command;
     }
 
     /** The partition may be gone: another split has replaced it, or the metadata partition has lost it. */

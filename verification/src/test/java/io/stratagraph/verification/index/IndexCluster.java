@@ -8,6 +8,7 @@ import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.raft.RaftOptions;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.NodeAddress;
@@ -126,13 +127,23 @@ public final class IndexCluster {
     }
 
     public SimulatedNode getLeader(int partitionId) {
-        Predicate<SimulatedNode> leads = node -> storageProcesses
-                .get(node.getName())
-                .getRaftHost()
-                .getGroup(partitionId)
-                .isLeaderReady();
+        Predicate<SimulatedNode> leads = node -> {
+            RaftGroup group = storageProcesses.get(node.getName()).getRaftHost().getGroup(partitionId);
+            return group != null && group.isLeaderReady();
+        };
         simulation.runUntil(() -> storageNodes.stream().anyMatch(leads));
         return storageNodes.stream().filter(leads).findFirst().orElseThrow();
+    }
+
+    void transferLeadership(int partitionId, SimulatedNode nextLeader) {
+        storageProcesses
+                .get(getLeader(partitionId).getName())
+                .getRaftHost()
+                .getGroup(partitionId)
+                .transferLeadership(nextLeader.getName());
+        RaftGroup group =
+                storageProcesses.get(nextLeader.getName()).getRaftHost().getGroup(partitionId);
+        simulation.runUntil(group::isLeaderReady);
     }
 
     IndexNode getIndexProcess(SimulatedNode node) {

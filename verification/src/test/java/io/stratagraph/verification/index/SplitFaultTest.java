@@ -19,6 +19,7 @@ import io.stratagraph.protocol.admin.ApplyOptions;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.MajorityRecovery;
+import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.cluster.Placement;
 import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.split.SplitMethods;
@@ -37,6 +38,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -165,6 +167,49 @@ class SplitFaultTest {
 
         splits.assertConsistent();
         assertThat(splits.fetchSlots().isDeleted(SOURCE)).isTrue();
+    }
+
+    /** The follower's map has the partition as incoming, which is not serving either. */
+    @Test
+    void leaderWhoseMapPrecedesTheFirstSwitchDoesNotRetireTheSourceOfTheNextSplit() {
+        splits = new SplitCluster(new ClusterShape(6, 2, 2, 3, 2), SplitCluster.createSchema());
+        bindFields();
+        HeldMessages replay = splits.holdStep(Step.REPLAY);
+        CompletableFuture<?> firstSplit = splits.startSplit(SOURCE);
+        splits.waitForMessage(replay);
+        front.run(front.view::getTimestamp);
+        int target = 2;
+        List<SimulatedNode> leaders = Stream.of(SOURCE, target, ClusterMap.METADATA_PARTITION)
+                .map(cluster::getLeader)
+                .toList();
+        SimulatedNode follower = cluster.storageNodes.stream()
+                .filter(node -> front.view.getMap().listReplicas(target).contains(node.getName()))
+                .filter(node -> !leaders.contains(node))
+                .findFirst()
+                .orElseThrow();
+        Predicate<SimulatedMessage> isFromFollower =
+                message -> message.isRequest() && message.getSource().equals(follower);
+        HeldMessages maps = cluster.holdTimestamps(isFromFollower);
+        HeldMessages heartbeats = cluster.hold(MetadataProtocol.HEARTBEAT, isFromFollower);
+        replay.release();
+        simulation.await(firstSplit);
+        cluster.runForSeconds(10);
+        HeldMessages switches = splits.holdStep(Step.SWITCH);
+        CompletableFuture<?> secondSplit = splits.startSplit(target);
+        splits.waitForMessage(switches);
+
+        cluster.transferLeadership(target, follower);
+        switches.messages().clear();
+        switches.release();
+        cluster.runForSeconds(70);
+        maps.release();
+        heartbeats.release();
+        cluster.runForSeconds(20);
+
+        assertThat(splits.listVertexIds(SOURCE, VERTEX_COUNT))
+                .allSatisfy(id -> assertThat(splits.readValue(id)).isEqualTo(id));
+        assertThat(secondSplit).isCompleted();
+        splits.assertConsistent();
     }
 
     @Test

@@ -22,6 +22,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes the leader of a source partition follow the cluster map through a split. The map alone decides the outcome: the source stays
  * frozen until the map has retired it or has deleted its targets. A transfer does not outlast the term in which it began.
+ *
+ * <p>A leader's map may be arbitrarily older than its log, so each step requires an entry of the map that proves it.
  */
 public final class SplitService {
     private static final Logger LOG = LoggerFactory.getLogger(SplitService.class);
@@ -58,13 +60,27 @@ public final class SplitService {
             if (driver == null && map.slots().isSplitting(partition) && canBeginTransfer(map)) {
                 beginTransfer(map);
             }
-        } else if (!map.slots().isServing(partition)) {
-            if (split.getPhase() == Phase.FROZEN) {
-                proposeEnd(new SplitStep.Retire());
-            } else if (split.getPhase() == Phase.RETIRED && !hasRecentSnapshots()) {
-                proposeEnd(new SplitStep.DeleteGraph());
+        } else if (map.recovery().epoch() >= split.getBeginEpoch()) {
+            // A map of an earlier epoch, or one in which the partition is incoming or absent, precedes the transfer.
+            if (map.slots().hasState(partition, State.RETIRED)) {
+                retireSource();
+            } else if (map.slots().isServing(partition) && split.getPhase() != Phase.GRAPH_DELETED) {
+                endStaleTransfer(map);
             }
-        } else if (map.slots().isDeleted(split.getTargets().getFirst())
+        }
+    }
+
+    private void retireSource() {
+        if (split.getPhase() == Phase.FROZEN) {
+            proposeEnd(new SplitStep.Retire());
+        } else if (split.getPhase() == Phase.RETIRED && !hasRecentSnapshots()) {
+            proposeEnd(new SplitStep.DeleteGraph());
+        }
+    }
+
+    /** Ends a transfer that {@code map} has cancelled, or that has no driver. The source must have its graph, since the targets are deleted. */
+    private void endStaleTransfer(ClusterMap map) {
+        if (map.slots().isDeleted(split.getTargets().getFirst())
                 || map.recovery().epoch() > split.getBeginEpoch()) {
             proposeEnd(new SplitStep.Cancel());
         } else if (driver == null && !isEndRequested) {
