@@ -1,14 +1,16 @@
 package io.stratagraph.front.admin;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import io.netty.buffer.Unpooled;
 import io.stratagraph.front.operation.AdminOperation;
+import io.stratagraph.front.operation.JsonEncoding;
 import io.stratagraph.front.operation.Role;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.UnicodeText;
 import io.stratagraph.protocol.admin.AdminMethod;
 import io.stratagraph.protocol.admin.Json;
 import io.stratagraph.runtime.work.RequestContext;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -62,7 +64,8 @@ public final class JsonOperation {
         return createOperation(
                 method,
                 requiredRole,
-                (body, context) -> handler.apply(new String(body, StandardCharsets.UTF_8), context::throwIfCancelled));
+                (body, context) ->
+                        handler.apply(UnicodeText.decodeUtf8(body, 0, body.length), context::throwIfCancelled));
     }
 
     private static <R> AdminOperation createOperation(
@@ -76,6 +79,7 @@ public final class JsonOperation {
     }
 
     private static <Q> Q parseRequest(String name, byte[] request, Class<Q> requestType) {
+        JsonEncoding.requireUtf8(Unpooled.wrappedBuffer(request));
         Q value;
         try {
             value = Json.MAPPER

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.stratagraph.front.server.driver.WireDates;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.UnicodeText;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.StringCache;
 import io.stratagraph.query.language.AllowedClasses;
@@ -16,7 +17,6 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -109,7 +109,7 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
         }
         // The strings in the gaps of a template rarely recur, and would only evict names from the cache.
         int length = readLength();
-        return new String(input.getBuffer(), input.skip(length), length, StandardCharsets.UTF_8);
+        return UnicodeText.decodeUtf8(input.getBuffer(), input.skip(length), length);
     }
 
     int getPosition() {
@@ -203,6 +203,7 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
     private @Nullable Object readBareValue(DataType type) throws IOException {
         return switch (type) {
             case STRING -> readString();
+            case CHAR -> readCharacter();
             case INT -> input.readInt();
             case LONG -> input.readLong();
             case DOUBLE -> input.readDouble();
@@ -256,7 +257,21 @@ final class GraphBinaryDecoder extends GraphBinaryReader {
 
     private String readString() throws IOException {
         int length = readLength();
-        return StringCache.decode(input.getBuffer(), input.skip(length), length);
+        byte[] bytes = input.getBuffer();
+        int offset = input.skip(length);
+        return UnicodeText.requireExactDecoding(StringCache.decode(bytes, offset, length), bytes, offset, length);
+    }
+
+    /** The leading ones of the first byte count the bytes. TinkerPop's serializer keeps only the first half of a surrogate pair. */
+    private char readCharacter() throws IOException {
+        int offset = input.getPosition();
+        int length = Math.max(1, Integer.numberOfLeadingZeros(~input.readByte() << (Integer.SIZE - Byte.SIZE)));
+        input.skip(length - 1);
+        String text = UnicodeText.decodeUtf8(input.getBuffer(), offset, length);
+        if (text.length() != 1) {
+            throw new IOException("a character above U+FFFF must be sent as a string");
+        }
+        return text.charAt(0);
     }
 
     private BigInteger readBigInteger() throws IOException {

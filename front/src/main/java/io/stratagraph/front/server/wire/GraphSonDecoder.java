@@ -3,6 +3,7 @@ package io.stratagraph.front.server.wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.Unpooled;
+import io.stratagraph.front.operation.JsonEncoding;
 import io.stratagraph.query.language.QueryLimits;
 import java.io.IOException;
 import java.io.InputStream;
@@ -44,6 +45,7 @@ final class GraphSonDecoder {
 
     /** Decodes {@code input}, which must be exactly one object. */
     static Map<?, ?> decodeObject(ByteBuf input) throws IOException {
+        JsonEncoding.requireUtf8(input);
         try (JsonParser parser = createParser(input)) {
             if (parser.nextToken() != JsonToken.START_OBJECT
                     || !(new GraphSonDecoder(parser).readValue() instanceof Map<?, ?> members)) {
