@@ -5,13 +5,13 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ReflectiveChannelFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.cors.CorsConfig;
 import io.netty.handler.codec.http.cors.CorsConfigBuilder;
 import io.netty.handler.codec.http.cors.CorsHandler;
@@ -22,14 +22,17 @@ import io.stratagraph.front.server.access.AccessOptions;
 import io.stratagraph.front.server.access.Authenticator;
 import io.stratagraph.front.server.access.BrowserGuard;
 import io.stratagraph.front.server.access.ConnectionAuthenticator;
-import io.stratagraph.front.server.http.ConnectionRefusalHandler;
+import io.stratagraph.front.server.access.UnauthenticatedBudget;
+import io.stratagraph.front.server.http.BoundedHeadersFactory;
 import io.stratagraph.front.server.http.HttpHandler;
 import io.stratagraph.front.server.http.HttpRequestReader;
 import io.stratagraph.front.server.http.UnreadChanges;
 import io.stratagraph.front.server.lane.ClientConnection;
 import io.stratagraph.front.server.lane.ServerLane;
+import io.stratagraph.front.server.request.ClientError;
 import io.stratagraph.front.server.request.RequestTable;
 import io.stratagraph.front.server.websocket.UnauthenticatedFrameLimiter;
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.net.NettyLoop;
 import io.stratagraph.runtime.net.NettyTransport;
 import java.io.IOException;
@@ -56,6 +59,9 @@ public final class GremlinServer implements AutoCloseable {
     /** Connections past the limit get an HTTP refusal; past this many of them, they are closed without a response. */
     private static final int MAX_REFUSED_CONNECTIONS = 256;
 
+    /** Exceeds the time for which a refusal waits for its session's state. */
+    private static final long REFUSAL_TIMEOUT_SECONDS = 7;
+
     private final ServerOptions options;
     private final List<ServerLane> lanes;
     private final InetAddress listenAddress;
@@ -65,6 +71,8 @@ public final class GremlinServer implements AutoCloseable {
     private final @Nullable CorsConfig corsConfig;
     private final UnreadChanges unreadChanges = new UnreadChanges();
     private final Semaphore unauthenticatedBytes = new Semaphore(UnauthenticatedFrameLimiter.MAX_SHARED_BYTES);
+    private final UnauthenticatedBudget unauthenticatedBudget =
+            new UnauthenticatedBudget(Runtime.getRuntime().maxMemory());
     private final ServerChannel listener;
     private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
     private volatile long lastAcceptNanos = System.nanoTime();
@@ -193,7 +201,8 @@ public final class GremlinServer implements AutoCloseable {
             Channel channel = (Channel) message;
             lastAcceptNanos = System.nanoTime();
             int excess = connections.size() - options.maxConnections();
-            if (excess >= MAX_REFUSED_CONNECTIONS) {
+            boolean hasEvicted = excess >= 0 && unauthenticatedBudget.tryEvictConnection(lastAcceptNanos);
+            if (excess >= MAX_REFUSED_CONNECTIONS && !hasEvicted) {
                 channel.unsafe().closeForcibly();
                 return;
             }
@@ -202,26 +211,44 @@ public final class GremlinServer implements AutoCloseable {
             channel.config().setOption(ChannelOption.TCP_NODELAY, true);
             channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
             NettyTransport.limitUnsentBytes(channel);
-            ClientConnection connection = new ClientConnection(channel, lane, lanes);
-            channel.pipeline().addLast(connection);
-            if (tlsContext != null) {
-                channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
-            }
-            channel.pipeline().addLast(new HttpServerCodec());
-            if (corsConfig != null) {
-                channel.pipeline().addLast(new CorsHandler(corsConfig));
-            }
-            if (excess >= 0) {
-                channel.pipeline().addLast(new ConnectionRefusalHandler(options.maxConnections()));
-            } else {
-                ConnectionAuthenticator connectionAuthenticator = new ConnectionAuthenticator(channel, authenticator);
-                channel.pipeline().addLast(new HttpRequestReader(connectionAuthenticator, browserGuard, lane.memory()));
-                channel.pipeline()
-                        .addLast(new HttpHandler(
-                                connection, connectionAuthenticator, unauthenticatedBytes, unreadChanges));
-            }
+            boolean isRefused = excess >= 0 && !hasEvicted;
+            addHandlers(channel, lane, isRefused);
             getNettyLoop(lane).register(channel);
             connections.add(channel);
+            if (isRefused) {
+                getNettyLoop(lane).schedule(() -> channel.close(), REFUSAL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            }
+        }
+
+        private void addHandlers(Channel channel, ServerLane lane, boolean isRefused) {
+            ClientConnection connection = new ClientConnection(channel, lane, lanes);
+            ConnectionAuthenticator connectionAuthenticator = new ConnectionAuthenticator(channel, authenticator);
+            UnauthenticatedBudget.Account account = authenticator == null
+                    ? null
+                    : unauthenticatedBudget.openAccount(
+                            channel, connectionAuthenticator.getFirstLogin(), lastAcceptNanos);
+            ChannelPipeline pipeline = channel.pipeline().addLast(connection);
+            if (account != null) {
+                pipeline.addLast(account.createMeter());
+            }
+            if (tlsContext != null) {
+                pipeline.addLast(tlsContext.newHandler(channel.alloc()));
+            }
+            // The decoder of a WebSocket replaces the codec, so the second meter also gets its frames.
+            pipeline.addLast(BoundedHeadersFactory.createServerCodec());
+            if (account != null) {
+                pipeline.addLast(account.createMeter());
+            }
+            if (corsConfig != null) {
+                pipeline.addLast(new CorsHandler(corsConfig));
+            }
+            HttpRequestReader reader = new HttpRequestReader(connectionAuthenticator, browserGuard, lane.memory());
+            if (isRefused) {
+                reader.refuseConnection(ClientError.of(StratagraphException.retryable(
+                        "the server is at its limit of " + options.maxConnections() + " connections")));
+            }
+            pipeline.addLast(
+                    reader, new HttpHandler(connection, connectionAuthenticator, unauthenticatedBytes, unreadChanges));
         }
 
         @Override

@@ -27,6 +27,7 @@ import java.net.http.WebSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -51,6 +52,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A front server with TLS and one user per role, named after the role. */
@@ -497,5 +500,141 @@ class AccessTest {
         assertThat(proxy.post("/gremlin", body.formatted("g.tx().commit()"), writer)
                         .statusCode())
                 .isEqualTo(200);
+    }
+
+    private static BlockingWebSocket openWebSocket() throws IOException {
+        return new BlockingWebSocket(
+                ((JdkSslContext) trustingContext)
+                        .context()
+                        .getSocketFactory()
+                        .createSocket("localhost", cluster.getEndpoint(0).port()),
+                "app Gremlin-Javascript.3.8.1");
+    }
+
+    private static void sendBytecode(BlockingWebSocket socket, String sessionId, String instructions)
+            throws IOException {
+        socket.sendMessage(
+                """
+                {"requestId": "%s", "op": "bytecode", "args": {"gremlin": {"@type": "g:Bytecode", "@value": {%s}}, "session": "%s"}}""".formatted(UUID.randomUUID(), instructions, sessionId).getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static void sendWrite(BlockingWebSocket socket, String sessionId, int paddingLength) throws IOException {
+        sendBytecode(socket, sessionId, """
+                "step": [["inject", "%s"], ["addV", "%s"], ["count"]]""".formatted("x".repeat(paddingLength), sessionId));
+    }
+
+    /** Returns the status of each of the next {@code responseCount} responses, and responds to a challenge with {@code password}. */
+    private static List<Integer> readStatuses(BlockingWebSocket socket, int responseCount, String user, String password)
+            throws IOException {
+        List<Integer> statuses = new ArrayList<>();
+        while (statuses.size() < responseCount) {
+            int status = HttpProbe.JSON
+                    .readTree(socket.readMessage())
+                    .at("/status/code")
+                    .asInt();
+            if (status != 407) {
+                statuses.add(status);
+                continue;
+            }
+            byte[] credentials = String.join("\0", "", user, password).getBytes(StandardCharsets.UTF_8);
+            socket.sendMessage(
+                    """
+                    {"requestId": "%s", "op": "authentication", "args": {"sasl": "%s"}}""".formatted(UUID.randomUUID(), Base64.getEncoder().encodeToString(credentials))
+                            .getBytes(StandardCharsets.UTF_8));
+        }
+        return statuses;
+    }
+
+    /** Commits, and returns the count of the vertices that the session has stored. */
+    private static int commitAndCountVertices(BlockingWebSocket socket, String sessionId) throws Exception {
+        sendBytecode(socket, sessionId, "\"source\": [[\"tx\", \"commit\"]]");
+        readStatuses(socket, 1, "write", PASSWORD);
+        String script = "g.V().hasLabel('%s').count()".formatted(sessionId);
+        return HttpProbe.JSON
+                .readTree(https.postScript(script, createAuthorizationHeader("read", PASSWORD))
+                        .body())
+                .at("/result/data/@value/0/@value")
+                .asInt(-1);
+    }
+
+    @Test
+    void commitsEveryWriteThatWaitedForTheLogin() throws Exception {
+        try (BlockingWebSocket socket = openWebSocket()) {
+            for (int index = 0; index < 300; index++) {
+                sendWrite(socket, "pipelined", 0);
+            }
+            boolean hasFailure = readStatuses(socket, 300, "write", PASSWORD).contains(596);
+
+            // A loaded server may refuse some of them.
+            assertThat(commitAndCountVertices(socket, "pipelined")).isEqualTo(hasFailure ? 0 : 300);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5000000, " + PASSWORD + ", 596", "0, wrong-password, 401", "5000000, wrong-password, 401"})
+    void commitsNothingAfterARefusalBeforeTheLogin(int paddingLength, String firstPassword, int expectedStatus)
+            throws Exception {
+        String sessionId = UUID.randomUUID().toString();
+        try (BlockingWebSocket socket = openWebSocket()) {
+            sendWrite(socket, sessionId, paddingLength);
+            assertThat(readStatuses(socket, 1, "write", firstPassword)).containsExactly(expectedStatus);
+            sendWrite(socket, sessionId, 0);
+            readStatuses(socket, 1, "write", PASSWORD);
+            assertThat(commitAndCountVertices(socket, sessionId)).isZero();
+
+            sendBytecode(socket, sessionId, "\"source\": [[\"tx\", \"rollback\"]]");
+            readStatuses(socket, 1, "write", PASSWORD);
+            sendWrite(socket, sessionId, 0);
+            assertThat(readStatuses(socket, 1, "write", PASSWORD)).containsExactly(200);
+            assertThat(commitAndCountVertices(socket, sessionId)).isOne();
+        }
+    }
+
+    /** The Go driver reports the reason as the error of every request in progress. */
+    @Test
+    @Timeout(60)
+    void givesTheCloseOfAChangedUserAnUnknownOutcome() throws Exception {
+        setRole("eve", Role.WRITE, 200);
+        try (BlockingWebSocket socket = openWebSocket()) {
+            sendWrite(socket, "changed", 0);
+            assertThat(readStatuses(socket, 1, "eve", PASSWORD)).containsExactly(200);
+            setRole("eve", Role.READ, 403);
+            sendWrite(socket, "changed", 0);
+
+            assertThat(readStatuses(socket, 1, "eve", PASSWORD)).containsExactly(401);
+            assertThat(new String(socket.readMessage(), StandardCharsets.ISO_8859_1).substring(Short.BYTES))
+                    .startsWith("UNKNOWN_OUTCOME: ")
+                    .doesNotContain("INVALID_REQUEST");
+        }
+    }
+
+    @Test
+    @Timeout(120)
+    void closesAConnectionThatFloodsPingsWithoutALogin() throws Exception {
+        try (BlockingWebSocket socket = openWebSocket()) {
+            assertThatThrownBy(() -> {
+                        for (int round = 0; round < 70; round++) {
+                            socket.sendPings(1_000);
+                            for (int index = 0; index < 1_000; index++) {
+                                socket.readFrame();
+                            }
+                        }
+                    })
+                    .isInstanceOf(IOException.class);
+        }
+        submitScript("read", PASSWORD, "g.inject(1)");
+        // The other tests need the shared units, which return after a delay.
+        boolean hasUnits = false;
+        while (!hasUnits) {
+            try (BlockingWebSocket socket = openWebSocket()) {
+                socket.sendPings(1_000);
+                for (int index = 0; index < 1_000; index++) {
+                    socket.readFrame();
+                }
+                hasUnits = true;
+            } catch (IOException _) {
+                Thread.sleep(200);
+            }
+        }
     }
 }

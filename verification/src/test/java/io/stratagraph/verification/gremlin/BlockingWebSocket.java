@@ -59,6 +59,14 @@ final class BlockingWebSocket implements AutoCloseable {
         sendFrame(BINARY, payload);
     }
 
+    void sendPings(int pingCount) throws IOException {
+        ByteArrayOutputStream frames = new ByteArrayOutputStream();
+        for (int index = 0; index < pingCount; index++) {
+            frames.write(encodeFrame(PING, new byte[0]));
+        }
+        frames.writeTo(socket.getOutputStream());
+    }
+
     /** Writes {@code payloads} at once, except for the last byte, which {@link #sendWithheldByte} adds. */
     void sendAllButLastByte(byte[]... payloads) throws IOException {
         ByteArrayOutputStream frames = new ByteArrayOutputStream();
@@ -97,13 +105,15 @@ final class BlockingWebSocket implements AutoCloseable {
         socket.getOutputStream().write(encodeFrame(opcode, payload));
     }
 
-    /** Encodes at most 65,535 bytes, with a mask of zeros. */
+    /** Uses a mask of zeros. */
     private static byte[] encodeFrame(int opcode, byte[] payload) {
-        ByteBuffer frame = ByteBuffer.allocate(payload.length + 8).put((byte) (0x80 | opcode));
+        ByteBuffer frame = ByteBuffer.allocate(payload.length + 14).put((byte) (0x80 | opcode));
         if (payload.length < 126) {
             frame.put((byte) (0x80 | payload.length));
-        } else {
+        } else if (payload.length <= 0xFFFF) {
             frame.put((byte) (0x80 | 126)).putShort((short) payload.length);
+        } else {
+            frame.put((byte) (0x80 | 127)).putLong(payload.length);
         }
         frame.putInt(0).put(payload);
         return Arrays.copyOf(frame.array(), frame.position());

@@ -184,6 +184,41 @@ class QueryLimitsTest {
     }
 
     @Test
+    void endsTheTransactionOfARequestPastTheConnectionLimitAndDoubtsAResentCommit() throws Exception {
+        HttpProbe owner = HttpProbe.of(cluster.getEndpoint(0));
+        String body = "{\"gremlin\": \"%s\", \"session\": \"%s\"}";
+        assertThat(owner.post("/gremlin", body.formatted("g.tx().begin(); g.V().count(); g.tx().commit()", "stored"))
+                        .statusCode())
+                .isEqualTo(200);
+        assertThat(owner.post("/gremlin", body.formatted("g.tx().begin(); g.addV()", "open"))
+                        .statusCode())
+                .isEqualTo(200);
+        List<Socket> idleSockets = new ArrayList<>();
+        try {
+            for (int count = 0; count < MAX_CONNECTIONS; count++) {
+                idleSockets.add(new Socket(
+                        cluster.getEndpoint(0).host(), cluster.getEndpoint(0).port()));
+            }
+            HttpProbe refused = HttpProbe.of(cluster.getEndpoint(0));
+
+            assertThat(refused.post("/gremlin", body.formatted("g.tx().commit()", "stored"))
+                            .body())
+                    .contains("UNKNOWN_OUTCOME: ", "20 connections");
+            assertThat(refused.post("/gremlin", body.formatted("g.addV()", "open"))
+                            .body())
+                    .contains("RETRYABLE: ", "20 connections");
+            assertThat(owner.post("/gremlin", body.formatted("g.tx().commit()", "open"))
+                            .statusCode())
+                    .isEqualTo(503);
+        } finally {
+            for (Socket socket : idleSockets) {
+                socket.close();
+            }
+            owner.client().close();
+        }
+    }
+
+    @Test
     void streamsAnEndlessResultToASlowClientAndStopsWhenItLeaves() throws Exception {
         double errorsBefore = readRetryableErrorCount();
         CompletableFuture<String> firstMessage = new CompletableFuture<>();

@@ -206,4 +206,21 @@ class SessionBindingTest {
         assertThat(probe.submit(sessionId, COMMIT)).startsWith("RETRYABLE: ");
         assertThat(probe.submit(sessionId, COMMIT)).startsWith("RETRYABLE: ");
     }
+
+    /** Such a driver has reconnected, so a request may have failed at another front server. */
+    @CartesianTest
+    void commitsNothingOnASecondConnectionOfADriverThatUsesOne(
+            @Values(strings = {"java", "javascript", "go"}) String language) throws Exception {
+        try (WebSocketProbe first = new WebSocketProbe(cluster.getEndpoint(0), "gremlin-" + language + ".3.8.1");
+                WebSocketProbe second = new WebSocketProbe(cluster.getEndpoint(0), "gremlin-" + language + ".3.8.1")) {
+            submitAll(first, createBytecode(1));
+
+            assertThat(second.submit(sessionId, GraphOp.TX_COMMIT.getBytecode()))
+                    .startsWith("RETRYABLE: ");
+            assertThat(first.submit(sessionId, COMMIT)).startsWith("RETRYABLE: ");
+            assertThat(readWrittenNumbers()).isEmpty();
+            submitAll(second, ROLLBACK, createBytecode(2), COMMIT);
+            assertThat(readWrittenNumbers()).containsExactly(2);
+        }
+    }
 }

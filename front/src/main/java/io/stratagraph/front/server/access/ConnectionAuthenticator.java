@@ -15,15 +15,20 @@ public final class ConnectionAuthenticator {
 
     private final Channel channel;
     private final @Nullable Authenticator authenticator;
+    private final CompletableFuture<Void> firstLogin = new CompletableFuture<>();
     private CompletableFuture<?> lastVerification = CompletableFuture.completedFuture(null);
     private @Nullable Future<?> timeout;
-    private boolean isAuthenticated;
     private boolean isTimeoutExtended;
 
     /** Without {@code authenticator}, any request authenticates the connection. */
     public ConnectionAuthenticator(Channel channel, @Nullable Authenticator authenticator) {
         this.channel = channel;
         this.authenticator = authenticator;
+    }
+
+    /** Returns a future that completes on the loop when credentials are first accepted. */
+    public CompletableFuture<Void> getFirstLogin() {
+        return firstLogin;
     }
 
     public void startTimeout() {
@@ -68,7 +73,9 @@ public final class ConnectionAuthenticator {
     }
 
     private void recordVerdict(Optional<Login> login, @Nullable Throwable failure) {
-        isAuthenticated |= failure == null && login.isPresent();
+        if (failure == null && login.isPresent()) {
+            firstLogin.complete(null);
+        }
     }
 
     private void scheduleTimeout() {
@@ -83,7 +90,7 @@ public final class ConnectionAuthenticator {
 
     private void closeUnlessAuthenticated() {
         lastVerification.whenComplete((_, _) -> {
-            if (!isAuthenticated) {
+            if (!firstLogin.isDone()) {
                 channel.close();
             }
         });

@@ -69,6 +69,11 @@ public record DriverProfile(Language language, boolean readsOffsetDateTime) {
         return language != Language.DOTNET;
     }
 
+    /** Returns whether the driver sends all requests of a session over one WebSocket, which it replaces only after losing it. */
+    public boolean usesOneWebSocketPerSession() {
+        return language != Language.DOTNET && language != Language.UNKNOWN;
+    }
+
     /** Returns whether a request ends at the next final message, whatever its id. */
     public boolean ignoresResponseId() {
         return language == Language.PYTHON;

@@ -20,6 +20,7 @@ import io.stratagraph.front.server.driver.DriverProfile;
 import io.stratagraph.front.server.lane.ClientConnection;
 import io.stratagraph.front.server.lane.CommitFailureGuard;
 import io.stratagraph.front.server.lane.MessageHeader;
+import io.stratagraph.front.server.lane.RefusedMessage;
 import io.stratagraph.front.server.request.ClientError;
 import io.stratagraph.front.server.request.OptionNames;
 import io.stratagraph.front.server.request.RequestCompiler;
@@ -31,6 +32,7 @@ import io.stratagraph.front.server.wire.GraphSonFormat;
 import io.stratagraph.front.server.wire.PlanTextFormat;
 import io.stratagraph.front.server.wire.RequestHeader;
 import io.stratagraph.front.server.wire.RequestSyntax;
+import io.stratagraph.front.server.wire.SessionIdSearch;
 import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.model.StratagraphException;
@@ -49,6 +51,7 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.apache.tinkerpop.gremlin.util.Tokens;
@@ -411,23 +414,19 @@ public final class HttpHandler extends ChannelInboundHandlerAdapter {
                 return;
             }
             WireFormat format = HttpRequestReader.findMessageFormat(request);
-            FullHttpResponse response = HttpResponses.createJsonError(
-                    error, format == null ? generateRequestId().toString() : findRequestId(format, error));
+            Consumer<ClientError> sender = sent -> sendResponse(HttpResponses.createJsonError(
+                    sent, format == null ? generateRequestId().toString() : findRequestId(format, sent)));
+            ByteBuf message = sliceMessage(request.content());
             Login login = received.login();
             if (login == null) {
-                sendResponse(response);
+                // Without a login, no session can tell whether the resend of a commit is stored.
+                sender.accept(SessionIdSearch.mentionsCommit(message) ? error.toUnknownOutcome() : error);
             } else {
                 connection
                         .getLane()
                         .dispatcher()
                         .getSessions()
-                        .refuseUndecoded(
-                                connection,
-                                login,
-                                format,
-                                sliceMessage(request.content()),
-                                error,
-                                _ -> sendResponse(response));
+                        .refuseMessage(connection, login, RefusedMessage.searchMessage(format, message), error, sender);
             }
         }
 

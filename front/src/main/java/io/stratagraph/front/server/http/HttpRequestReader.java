@@ -31,6 +31,7 @@ import io.stratagraph.front.server.lane.BufferAccount;
 import io.stratagraph.front.server.request.ClientError;
 import io.stratagraph.front.server.wire.RequestHeader;
 import io.stratagraph.front.server.wire.WireFormat;
+import io.stratagraph.model.ErrorCode;
 import io.stratagraph.query.language.QueryLimits;
 import io.stratagraph.runtime.work.MemoryPool;
 import java.util.ArrayDeque;
@@ -70,6 +71,7 @@ public final class HttpRequestReader extends ChannelInboundHandlerAdapter {
     private final Queue<HttpObject> pendingParts = new ArrayDeque<>();
 
     private boolean isVerifying;
+    private @Nullable ClientError connectionRefusal;
     private @Nullable PartialRequest current;
 
     public HttpRequestReader(ConnectionAuthenticator authenticator, BrowserGuard browserGuard, MemoryPool memory) {
@@ -78,6 +80,11 @@ public final class HttpRequestReader extends ChannelInboundHandlerAdapter {
         this.maxAdminBodyBytes = AdminOperation.computeMaxBodyBytes(memory.getMaxBytes());
         this.authenticator = authenticator;
         this.browserGuard = browserGuard;
+    }
+
+    /** Makes the first request fail with {@code error} and end the connection. Like any refusal, that ends its transaction. */
+    public void refuseConnection(ClientError error) {
+        connectionRefusal = error;
     }
 
     /** Returns the format of the body if that is a driver's request message, and null if it is a JSON object. */
@@ -178,6 +185,9 @@ public final class HttpRequestReader extends ChannelInboundHandlerAdapter {
         }
 
         private void checkHeaders() {
+            if (connectionRefusal != null) {
+                HttpUtil.setKeepAlive(head, false);
+            }
             HttpHeaders headers = head.headers();
             String violation =
                     browserGuard.findViolation(headers.get(HttpHeaderNames.HOST), headers.get(HttpHeaderNames.ORIGIN));
@@ -210,9 +220,17 @@ public final class HttpRequestReader extends ChannelInboundHandlerAdapter {
             long byteCount = HttpUtil.getContentLength(head, 0L);
             if (login == null && (!usesSasl || byteCount > 0 || HttpUtil.isTransferEncodingChunked(head))) {
                 refuseFromHeaders(ClientError.UNAUTHENTICATED);
+            } else if (connectionRefusal != null) {
+                refuseFromHeaders(connectionRefusal);
             } else if (byteCount > body.maxCapacity()) {
                 refuseFromHeaders(createSizeError(byteCount));
-            } else if (HttpUtil.is100ContinueExpected(head)) {
+            } else {
+                continueIfExpected();
+            }
+        }
+
+        private void continueIfExpected() {
+            if (HttpUtil.is100ContinueExpected(head)) {
                 context.writeAndFlush(new DefaultFullHttpResponse(
                         HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE, Unpooled.EMPTY_BUFFER));
             }
@@ -220,11 +238,14 @@ public final class HttpRequestReader extends ChannelInboundHandlerAdapter {
 
         private void refuseFromHeaders(ClientError error) {
             refusal = error;
-            if (HttpUtil.is100ContinueExpected(head)) {
+            // RETRYABLE is a statement about the request's transaction, which only the body identifies.
+            boolean needsBody = error.code() == ErrorCode.RETRYABLE;
+            if (HttpUtil.is100ContinueExpected(head) && !needsBody) {
                 finishLastRequest();
-            } else if (login == null && findMessageFormat(head) == null) {
+            } else if (login == null && findMessageFormat(head) == null && !needsBody) {
                 emitRequest();
             } else {
+                continueIfExpected();
                 scheduleTimeout();
             }
         }

@@ -201,7 +201,15 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter impleme
     /** Closes the connection and drops its buffers. Only a WebSocket client that has read all output learns the reason. */
     public void abort(ClientError reason) {
         LOG.warn("Closing the connection of client={}: {}", channel.remoteAddress(), reason.message());
-        sendClose(WebSocketCloseStatus.TRY_AGAIN_LATER, reason);
+        closeWithStatus(WebSocketCloseStatus.TRY_AGAIN_LATER, "the front server is short of memory");
+    }
+
+    /**
+     * Closes the connection, whatever requests it has in progress. Drivers report the reason of a close frame as the error of
+     * each of those, whose commit may have begun. With its prefix, {@code detail} must fit in 123 bytes.
+     */
+    public void closeWithStatus(WebSocketCloseStatus status, String detail) {
+        sendClose(status, ClientError.of(StratagraphException.unknownOutcome("the connection was closed: " + detail)));
         close();
     }
 

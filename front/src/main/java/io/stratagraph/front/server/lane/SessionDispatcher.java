@@ -1,6 +1,5 @@
 package io.stratagraph.front.server.lane;
 
-import io.netty.buffer.ByteBuf;
 import io.stratagraph.front.server.access.Login;
 import io.stratagraph.front.server.request.ClientError;
 import io.stratagraph.front.server.request.QueryRequest;
@@ -11,8 +10,6 @@ import io.stratagraph.front.server.session.Session;
 import io.stratagraph.front.server.session.SessionKey;
 import io.stratagraph.front.server.session.SessionRequest;
 import io.stratagraph.front.server.session.SessionTable;
-import io.stratagraph.front.server.wire.SessionIdSearch;
-import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.query.language.QueryLimits;
 import io.stratagraph.runtime.Cancellable;
@@ -21,11 +18,9 @@ import io.stratagraph.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.tinkerpop.gremlin.process.traversal.GraphOp;
-import org.apache.tinkerpop.gremlin.util.Tokens;
 import org.jspecify.annotations.Nullable;
 
 /** Passes the requests of a session from the lane of their connection to the lane of that session. Confined to its lane's loop. */
@@ -126,28 +121,25 @@ public final class SessionDispatcher {
                 .thenAccept(isInDoubt -> listener.accept(isInDoubt ? error.toUnknownOutcome() : error));
     }
 
-    /** Ends the transaction of a {@code message} that was not decoded, if it names a session, and then passes {@code error} to {@code sender}. */
-    public void refuseUndecoded(
+    /** Ends the transaction of each session of {@code message}, and then passes the error to send to {@code sender}. */
+    public void refuseMessage(
             ClientConnection connection,
             Login login,
-            @Nullable WireFormat format,
-            ByteBuf message,
+            RefusedMessage message,
             ClientError error,
             Consumer<ClientError> sender) {
-        boolean isBytecode =
-                format != null && format.decodeHeader(message).operation().equals(Tokens.OPS_BYTECODE);
-        List<CompletableFuture<?>> updates = new ArrayList<>();
-        Set<String> sessionIds = SessionIdSearch.findSessionIds(message);
-        boolean opensTransaction = !sessionIds.isEmpty() && SessionIdSearch.mayOpenTransaction(message, isBytecode);
-        RefusedRequest refused = new RefusedRequest(error.code(), connection.getId(), opensTransaction, false);
-        for (String sessionId : sessionIds) {
+        // The message may be incomplete, so nothing proves that it is no commit.
+        RefusedRequest refused =
+                new RefusedRequest(error.code(), connection.getId(), message.opensTransaction(), /* mayCommit= */ true);
+        List<CompletableFuture<Boolean>> verdicts = new ArrayList<>();
+        for (String sessionId : message.sessionIds()) {
             SessionKey key = new SessionKey(login.userName(), sessionId);
             SessionDispatcher owner = findOwner(connection, key);
-            updates.add(Futures.callAcrossLoops(loop, owner.loop, () -> owner.sessions.recordRefusal(key, refused)));
+            verdicts.add(Futures.callAcrossLoops(loop, owner.loop, () -> owner.sessions.recordRefusal(key, refused)));
         }
         Cancellable use = connection.keepOpen();
-        CompletableFuture.allOf(updates.toArray(CompletableFuture<?>[]::new)).thenRun(() -> {
-            sender.accept(error);
+        Futures.collectAll(verdicts).thenAccept(isInDoubt -> {
+            sender.accept(isInDoubt.contains(true) ? error.toUnknownOutcome() : error);
             use.cancel();
         });
     }

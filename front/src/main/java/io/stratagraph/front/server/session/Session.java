@@ -91,6 +91,9 @@ public final class Session {
     /** The login of the request that began {@link #transaction}. */
     private Login owner = Login.UNRESTRICTED;
 
+    /** The connection of the request that began {@link #transaction}. */
+    private int ownerConnectionId;
+
     /** Whether the client must know that it has to commit {@link #transaction}, because it has begun it or written in it. */
     private boolean awaitsCommit;
 
@@ -300,15 +303,18 @@ public final class Session {
                 })
                 .whenComplete((_, error) -> {
                     if (error != null) {
-                        recordFailure(
-                                Futures.unwrap(error) instanceof StratagraphException known
-                                        ? known.getCode()
-                                        : ErrorCode.UNKNOWN_OUTCOME,
-                                usesTransaction);
+                        recordFailure(getErrorCode(error), usesTransaction);
                     } else if (request.state().getOutcome().isCompletedExceptionally()) {
-                        recordFailure(ErrorCode.RETRYABLE, usesTransaction);
+                        // A commit can succeed after its client was sent UNKNOWN_OUTCOME.
+                        recordFailure(getErrorCode(request.state().getOutcome().exceptionNow()), usesTransaction);
                     }
                 });
+    }
+
+    private static ErrorCode getErrorCode(Throwable error) {
+        return Futures.unwrap(error) instanceof StratagraphException known
+                ? known.getCode()
+                : ErrorCode.UNKNOWN_OUTCOME;
     }
 
     private CompletableFuture<SessionClaim.State> checkRequest(SessionRequest submitted) {
@@ -317,8 +323,16 @@ public final class Session {
         if (failure != null) {
             throw failure;
         }
-        if (transaction != null && !owner.isValid()) {
+        if (!submitted.login().isValid() || (transaction != null && !owner.isValid())) {
             throw new AccessRevokedException();
+        }
+        if (transaction != null
+                && submitted.connection().getId() != ownerConnectionId
+                && request.responder().isStreaming()
+                && request.responder().getDriver().usesOneWebSocketPerSession()) {
+            // The driver has reconnected, so an earlier request may have failed where this server cannot see it.
+            throw StratagraphException.retryable(
+                    "the transaction has ended because it began on another connection; roll back and run it again");
         }
         return checkClaim(submitted);
     }
@@ -460,6 +474,7 @@ public final class Session {
         }
         if (transaction == null) {
             owner = submitted.login();
+            ownerConnectionId = submitted.connection().getId();
             awaitsCommit = false;
         }
         awaitsCommit |= query.beginsTransaction() || (submitted.opensTransaction() && query.isMutating());

@@ -5,7 +5,6 @@ import io.stratagraph.front.server.access.Credentials;
 import io.stratagraph.front.server.access.Login;
 import io.stratagraph.front.server.request.ClientError;
 import io.stratagraph.front.server.request.Responder;
-import io.stratagraph.model.StratagraphException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.tinkerpop.gremlin.util.message.ResponseStatusCode;
@@ -15,16 +14,25 @@ import org.jspecify.annotations.Nullable;
  * Holds back the requests of a WebSocket until it has authenticated by SASL PLAIN.
  *
  * <p>The first request gets a challenge (status 407). The driver sends an {@code authentication} request,
- * which gets no response of its own: the held requests then run, or each fails with status 401.
+ * which gets no response of its own: the held requests then run, or each fails with status 401. Only a login
+ * identifies a session, so the transactions of requests that have failed end at the next login.
  */
 public final class SaslGate {
-    private static final int MAX_HELD_REQUESTS = 256;
+    /** A request that waits for the login. {@code UnauthenticatedBudget} bounds their count. */
+    interface HeldRequest {
+        void dispatch();
 
-    private record HeldRequest(Responder responder, Runnable action) {}
+        /** Responds with {@code error}, because no login was accepted. */
+        void sendError(ClientError error);
+
+        /** Runs after {@link #sendError}, at the next login. */
+        void endTransaction(ClientError error);
+    }
 
     private final ConnectionAuthenticator authenticator;
     private final UnauthenticatedFrameLimiter limiter;
     private final List<HeldRequest> heldRequests = new ArrayList<>();
+    private final List<Runnable> pendingAborts = new ArrayList<>();
     private @Nullable Login login;
     private boolean isVerifying;
 
@@ -46,18 +54,13 @@ public final class SaslGate {
         return limiter;
     }
 
-    /** Runs {@code action} once the connection has authenticated, or else sends an error to {@code responder}. */
-    void holdRequest(Responder responder, Runnable action) {
+    /** Dispatches {@code request} once the connection has authenticated. The first one is challenged through {@code responder}. */
+    void holdRequest(Responder responder, HeldRequest request) {
         if (login != null) {
-            action.run();
+            request.dispatch();
             return;
         }
-        if (heldRequests.size() >= MAX_HELD_REQUESTS) {
-            responder.sendError(ClientError.of(StratagraphException.retryable(
-                    "too many requests are already waiting for this connection to authenticate")));
-            return;
-        }
-        heldRequests.add(new HeldRequest(responder, action));
+        heldRequests.add(request);
         if (heldRequests.size() == 1) {
             authenticator.extendTimeout();
             responder.send(responder.encodeStatus(ResponseStatusCode.AUTHENTICATE));
@@ -78,10 +81,15 @@ public final class SaslGate {
             if (failure == null && verdict.isPresent()) {
                 login = verdict.get();
                 limiter.liftLimit();
-                released.forEach(held -> held.action().run());
+                pendingAborts.forEach(Runnable::run);
+                pendingAborts.clear();
+                released.forEach(HeldRequest::dispatch);
             } else {
                 ClientError error = failure == null ? ClientError.UNAUTHENTICATED : ClientError.of(failure);
-                released.forEach(held -> held.responder().sendError(error));
+                for (HeldRequest held : released) {
+                    held.sendError(error);
+                    pendingAborts.add(() -> held.endTransaction(error));
+                }
             }
         });
     }

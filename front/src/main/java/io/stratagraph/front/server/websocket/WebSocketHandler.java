@@ -3,7 +3,6 @@ package io.stratagraph.front.server.websocket;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.TooLongFrameException;
@@ -25,6 +24,7 @@ import io.stratagraph.front.server.driver.DriverProfile;
 import io.stratagraph.front.server.lane.BufferAccount;
 import io.stratagraph.front.server.lane.ClientConnection;
 import io.stratagraph.front.server.lane.MessageHeader;
+import io.stratagraph.front.server.lane.RefusedMessage;
 import io.stratagraph.front.server.lane.RequestDispatcher;
 import io.stratagraph.front.server.request.ClientError;
 import io.stratagraph.front.server.request.RequestCompiler;
@@ -33,6 +33,7 @@ import io.stratagraph.front.server.wire.GraphSonFormat;
 import io.stratagraph.front.server.wire.PingMessages;
 import io.stratagraph.front.server.wire.RequestHeader;
 import io.stratagraph.front.server.wire.RequestSyntax;
+import io.stratagraph.front.server.wire.SessionIdSearch;
 import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.model.StratagraphException;
@@ -41,6 +42,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.tinkerpop.gremlin.process.traversal.GraphOp;
 import org.apache.tinkerpop.gremlin.util.Tokens;
@@ -61,6 +63,9 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
             StratagraphException.retryable(
                     "the request was too large to keep until its connection had authenticated; send it again, or send a small request first"));
 
+    /** The budget for held messages does not cover what is kept of a truncated one. */
+    private static final int MAX_TRUNCATED_SESSION_COUNT = 1;
+
     /** The request number of a message whose response is written directly, and not through {@code responseGate}. */
     private static final long UNGATED = 0;
 
@@ -71,6 +76,7 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
     /** Null unless the client is TinkerPop's Python driver. Other Python clients send concurrent requests. */
     private final @Nullable PythonResponseGate responseGate;
 
+    private final UnattributedRefusal unattributedRefusal = new UnattributedRefusal();
     private @Nullable UUID lastRequestId;
 
     /** Whether a part of the next frame was read, first at {@code incompleteSinceNanos}. */
@@ -162,7 +168,7 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
         }
         WireFormat format = MessageHeader.isPresent(message) ? MessageHeader.readFormat(message) : GraphSonFormat.TYPED;
         if (format == null) {
-            closeWithStatus(context, WebSocketCloseStatus.INVALID_MESSAGE_TYPE, "use GraphBinary 1 or GraphSON 3");
+            connection.closeWithStatus(WebSocketCloseStatus.INVALID_MESSAGE_TYPE, "use GraphBinary 1 or GraphSON 3");
             return;
         }
         if (gate.getLogin() == null || gate.getLimiter().isMessageTruncated()) {
@@ -177,7 +183,7 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
         RequestHeader header = format.decodeHeader(message);
         boolean isSaslResponse = header.operation().equals(Tokens.OPS_AUTHENTICATION);
         long requestNumber = isSaslResponse ? UNGATED : startRequest();
-        Responder responder = new FrameResponder(
+        FrameResponder responder = new FrameResponder(
                 format,
                 Objects.requireNonNullElse(header.id(), Responder.UNMATCHED_REQUEST_ID),
                 false,
@@ -187,12 +193,11 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
             gate.verifyResponse(header.saslResponse(), responder);
             return;
         }
-        ByteBuf copy = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(message));
-        if (gate.getLimiter().isMessageTruncated()) {
-            gate.holdRequest(responder, () -> refuseMessage(format, copy, text, requestNumber, TRUNCATED));
-        } else {
-            gate.holdRequest(responder, () -> dispatchMessage(context, format, copy, text, requestNumber));
-        }
+        gate.holdRequest(
+                responder,
+                gate.getLimiter().isMessageTruncated()
+                        ? new TruncatedRequest(format, message, responder)
+                        : new WholeRequest(context, message, responder));
     }
 
     private void dispatchMessage(
@@ -204,7 +209,7 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
         }
         RequestCompiler bound = connection.getIntake().tryBindMessage(RequestSyntax.of(format), message, driver);
         if (bound != null) {
-            dispatchRequest(context, format, bound, text, requestNumber);
+            dispatchRequest(format, bound, text, requestNumber);
             return;
         }
         connection
@@ -212,7 +217,7 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
                 .addMessage(
                         message,
                         () -> format.decodeRequest(message, driver),
-                        request -> dispatchRequest(context, format, request, text, requestNumber),
+                        request -> dispatchRequest(format, request, text, requestNumber),
                         failure -> {
                             if (failure instanceof StratagraphException) {
                                 refuseMessage(format, message, text, requestNumber, ClientError.of(failure));
@@ -225,25 +230,21 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
     private void refuseMessage(
             WireFormat format, ByteBuf message, boolean text, long requestNumber, ClientError error) {
         UUID requestId = Objects.requireNonNullElse(format.decodeHeader(message).id(), Responder.UNMATCHED_REQUEST_ID);
+        refuseInSessions(
+                RefusedMessage.searchMessage(format, message),
+                error,
+                new FrameResponder(format, requestId, false, text, requestNumber)::sendError);
+    }
+
+    private void refuseInSessions(RefusedMessage message, ClientError error, Consumer<ClientError> sender) {
         connection
                 .getLane()
                 .dispatcher()
                 .getSessions()
-                .refuseUndecoded(
-                        connection,
-                        Objects.requireNonNull(gate.getLogin()),
-                        format,
-                        message,
-                        error,
-                        new FrameResponder(format, requestId, false, text, requestNumber)::sendError);
+                .refuseMessage(connection, Objects.requireNonNull(gate.getLogin()), message, error, sender);
     }
 
-    private void dispatchRequest(
-            ChannelHandlerContext context,
-            WireFormat format,
-            RequestCompiler compiler,
-            boolean text,
-            long requestNumber) {
+    private void dispatchRequest(WireFormat format, RequestCompiler compiler, boolean text, long requestNumber) {
         WireRequest request = compiler.getMessage();
         boolean bytecode = request.operation().equals(Tokens.OPS_BYTECODE);
         // CommitFailureGuard relies on the driver reading these responses late.
@@ -255,28 +256,122 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
         lastRequestId = request.id();
         Login login = Objects.requireNonNull(gate.getLogin());
         if (!login.isValid()) {
-            // The Java driver cannot respond to a second challenge, but it authenticates again on a new connection.
-            responder.sendError(ClientError.UNAUTHENTICATED);
-            closeWithStatus(context, WebSocketCloseStatus.POLICY_VIOLATION, "the user was changed or removed");
-        } else {
-            connection.getLane().dispatcher().dispatch(connection, login, compiler, responder);
+            refuseInSessions(RefusedMessage.of(compiler), ClientError.UNAUTHENTICATED, error -> {
+                responder.sendError(error);
+                // The Java driver cannot respond to a second challenge, but it authenticates again on a new connection.
+                connection.closeWithStatus(WebSocketCloseStatus.POLICY_VIOLATION, "the user was changed or removed");
+            });
+            return;
         }
-    }
-
-    private static void closeWithStatus(ChannelHandlerContext context, WebSocketCloseStatus status, String detail) {
-        String reason = StratagraphException.invalidRequest(detail).getMessage();
-        context.writeAndFlush(new CloseWebSocketFrame(status, reason)).addListener(ChannelFutureListener.CLOSE);
+        RefusedMessage earlier = unattributedRefusal.takeRefusal(compiler);
+        if (earlier != null) {
+            refuseInSessions(earlier, TRUNCATED, _ -> {});
+        }
+        connection.getLane().dispatcher().dispatch(connection, login, compiler, responder);
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (cause instanceof TooLongFrameException) {
-            closeWithStatus(
-                    context,
+            connection.closeWithStatus(
                     WebSocketCloseStatus.MESSAGE_TOO_BIG,
-                    "the limit is " + QueryLimits.MAX_REQUEST_BYTES + " bytes");
+                    "a message is above the limit of " + QueryLimits.MAX_REQUEST_BYTES + " bytes");
         } else {
             context.close();
+        }
+    }
+
+    /** Without a login, no session can tell whether the resend of a commit is stored. */
+    private static ClientError convertLoginError(ClientError error, boolean mentionsCommit) {
+        return mentionsCommit ? error.toUnknownOutcome() : error;
+    }
+
+    private final class WholeRequest implements SaslGate.HeldRequest {
+        private final ChannelHandlerContext context;
+        private final byte[] bytes;
+        private final FrameResponder responder;
+
+        WholeRequest(ChannelHandlerContext context, ByteBuf message, FrameResponder responder) {
+            this.context = context;
+            this.bytes = ByteBufUtil.getBytes(message);
+            this.responder = responder;
+        }
+
+        @Override
+        public void dispatch() {
+            if (connection.isOpen() && !connection.hasSentClose()) {
+                dispatchMessage(
+                        context,
+                        responder.format,
+                        Unpooled.wrappedBuffer(bytes),
+                        responder.text,
+                        responder.requestNumber);
+            }
+        }
+
+        @Override
+        public void sendError(ClientError error) {
+            responder.sendError(
+                    convertLoginError(error, SessionIdSearch.mentionsCommit(Unpooled.wrappedBuffer(bytes))));
+        }
+
+        @Override
+        public void endTransaction(ClientError error) {
+            refuseInSessions(
+                    RefusedMessage.searchMessage(responder.format, Unpooled.wrappedBuffer(bytes)), error, _ -> {});
+        }
+    }
+
+    private final class TruncatedRequest implements SaslGate.HeldRequest {
+        private final RefusedMessage message;
+        private final boolean isAttributed;
+        private final boolean mentionsCommit;
+        private final Responder responder;
+
+        TruncatedRequest(WireFormat format, ByteBuf prefix, Responder responder) {
+            RefusedMessage found = RefusedMessage.searchMessage(format, prefix);
+            this.message = new RefusedMessage(
+                    found.sessionIds().stream()
+                            .limit(MAX_TRUNCATED_SESSION_COUNT)
+                            .toList(),
+                    found.opensTransaction());
+            // In the prefix of a longer message, an id may be a part of the query.
+            this.isAttributed = message.equals(found)
+                    && !found.sessionIds().isEmpty()
+                    && prefix.writerIndex() < RequestHeader.PREFIX_BYTES;
+            this.mentionsCommit = SessionIdSearch.mentionsCommit(prefix);
+            this.responder = responder;
+        }
+
+        @Override
+        public void dispatch() {
+            // The intake keeps the refusal behind an earlier message that another thread is decoding.
+            connection
+                    .getIntake()
+                    .addMessage(
+                            Unpooled.EMPTY_BUFFER,
+                            () -> {
+                                throw StratagraphException.retryable("the message is truncated");
+                            },
+                            _ -> {},
+                            _ -> recordRefusal(TRUNCATED, responder::sendError));
+        }
+
+        @Override
+        public void sendError(ClientError error) {
+            responder.sendError(convertLoginError(error, mentionsCommit));
+        }
+
+        @Override
+        public void endTransaction(ClientError error) {
+            recordRefusal(error, _ -> {});
+        }
+
+        private void recordRefusal(ClientError error, Consumer<ClientError> sender) {
+            if (!isAttributed) {
+                unattributedRefusal.recordRefusal(message);
+            }
+            refuseInSessions(message, error, sender);
         }
     }
 

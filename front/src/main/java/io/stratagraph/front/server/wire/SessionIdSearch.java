@@ -31,6 +31,8 @@ public final class SessionIdSearch {
     /** Each space stands for white space, which JSON may have escaped. */
     private static final Pattern BEGIN_CALL = Pattern.compile("tx \\( \\) \\. begin".replace(" ", "[\\s\\\\nrt]*+"));
 
+    private static final Pattern COMMIT_NAME = Pattern.compile("commit");
+
     private SessionIdSearch() {}
 
     public static Set<String> findSessionIds(ByteBuf message) {
@@ -64,6 +66,11 @@ public final class SessionIdSearch {
     public static boolean mayOpenTransaction(ByteBuf message, boolean isBytecode) {
         CharSequence characters = new ByteCharacters(message.slice());
         return isBytecode ? !MANAGED_ARGUMENT.matcher(characters).find() : mayBeginTransaction(characters);
+    }
+
+    /** Returns whether {@code message}, which has bytecode or a script, names a commit. */
+    public static boolean mentionsCommit(ByteBuf message) {
+        return COMMIT_NAME.matcher(new ByteCharacters(message.slice())).find();
     }
 
     /** Returns whether {@code script}, which need not be valid, calls {@code g.tx().begin()}. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.stratagraph.front.operation.Role;
 import io.stratagraph.front.server.access.Authenticator;
 import io.stratagraph.front.server.access.BrowserGuard;
@@ -51,7 +50,7 @@ class HttpRequestReaderTest {
         channel.freezeTime();
         channel.pipeline()
                 .addLast(
-                        new HttpServerCodec(),
+                        BoundedHeadersFactory.createServerCodec(),
                         new HttpRequestReader(
                                 new ConnectionAuthenticator(channel, serverAuthenticator),
                                 new BrowserGuard(List.of(), List.of(), true),
@@ -168,5 +167,15 @@ class HttpRequestReaderTest {
         assertThat(sendText("POST / HTTP/1.1\r\nContent-Length: 1\r\n\r\nx").refusal())
                 .isNull();
         assertThat(memory.getReservedBytes()).isEqualTo(900_100);
+    }
+
+    @Test
+    void refusesARequestWithTooManyHeadersBeforeTheirEnd() {
+        openConnection(authenticator);
+
+        assertThat(sendText("GET /status HTTP/1.1\r\n" + "a:\r\n".repeat(200))
+                        .refusal()
+                        .message())
+                .contains("malformed HTTP request");
     }
 }

@@ -1,0 +1,36 @@
+package io.stratagraph.front.server.lane;
+
+import io.netty.buffer.ByteBuf;
+import io.stratagraph.front.server.request.RequestCompiler;
+import io.stratagraph.front.server.session.SessionKey;
+import io.stratagraph.front.server.wire.SessionIdSearch;
+import io.stratagraph.front.server.wire.WireFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.tinkerpop.gremlin.util.Tokens;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the sessions must learn of a message that is refused before its dispatch.
+ *
+ * @param sessionIds the sessions to which it may belong
+ * @param opensTransaction whether it would have begun a transaction if its session had none
+ */
+public record RefusedMessage(List<String> sessionIds, boolean opensTransaction) {
+    /** Searches the bytes of {@code message}, which may be incomplete. {@code format} is null for the JSON arguments of HTTP. */
+    public static RefusedMessage searchMessage(@Nullable WireFormat format, ByteBuf message) {
+        boolean isBytecode =
+                format != null && format.decodeHeader(message).operation().equals(Tokens.OPS_BYTECODE);
+        return new RefusedMessage(
+                SessionIdSearch.findSessionIds(message).stream()
+                        .filter(id -> id.length() <= SessionKey.MAX_ID_LENGTH)
+                        .toList(),
+                SessionIdSearch.mayOpenTransaction(message, isBytecode));
+    }
+
+    public static RefusedMessage of(RequestCompiler compiler) {
+        Object sessionId = compiler.getMessage().arguments().get(Tokens.ARGS_SESSION);
+        return new RefusedMessage(
+                Stream.ofNullable(sessionId).map(Object::toString).toList(), compiler.opensTransaction());
+    }
+}
