@@ -8,6 +8,7 @@ import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.admin.Json;
+import io.stratagraph.protocol.backup.ArchiveHistory;
 import io.stratagraph.protocol.backup.ArchivePage;
 import io.stratagraph.protocol.backup.BackupMethods;
 import io.stratagraph.protocol.backup.BackupMethods.PageRequest;
@@ -16,6 +17,8 @@ import io.stratagraph.protocol.backup.PinnedSnapshot;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.protocol.cluster.NodeRole;
+import io.stratagraph.protocol.expiry.MajorityClock;
+import io.stratagraph.protocol.feed.CommitHistory;
 import io.stratagraph.protocol.feed.FeedCursor;
 import io.stratagraph.protocol.feed.FeedMerger;
 import io.stratagraph.runtime.NodeRuntime;
@@ -55,6 +58,7 @@ public final class BackupOperations {
                         body -> operations.readPage(
                                 AdminOperation.decodeRequest(BackupMethods.READ_PAGE.requestCodec(), body))),
                 new AdminOperation(ArchivePage.OPERATION, Role.ADMIN, operations::readChanges),
+                new AdminOperation(ArchiveHistory.OPERATION, Role.ADMIN, body -> operations.readHistory(body)),
                 new AdminOperation(BackupMethods.RENEW_OPERATION, Role.ADMIN, body -> {
                     decodeSnapshot(body).renewPins(runtime, view);
                     return CompletableFuture.completedFuture(new byte[0]);
@@ -89,8 +93,20 @@ public final class BackupOperations {
         FeedCursor cursor =
                 schema.feed() == null ? null : new FeedCursor(view.getEpoch(timestamp), Version.getLastAt(timestamp));
         return PinnedSnapshot.pinAllReplicas(runtime, view, timestamp)
-                .thenApply(
-                        pinned -> new Session(pinned, schema, cursor, cursor == null ? 0 : runtime.getEpochMillis()));
+                .thenCombine(
+                        cursor == null ? CompletableFuture.completedFuture(0L) : fetchEpochMillis(timestamp),
+                        (pinned, epochMillis) -> new Session(pinned, schema, cursor, epochMillis));
+    }
+
+    /** Returns the time of {@code timestamp}, which has just arrived. Without a history, it is no earlier than that. */
+    private CompletableFuture<Long> fetchEpochMillis(long timestamp) {
+        long arrivalNanos = runtime.getLoop().getNanos();
+        return new FeedMerger(view)
+                .fetchHistory(timestamp, timestamp, false)
+                .thenCompose(history -> history.hasTime(timestamp)
+                        ? CompletableFuture.completedFuture(history.getEpochMillis(timestamp, 0))
+                        : MajorityClock.fetchBounds(runtime, view.getMap())
+                                .thenApply(bounds -> bounds.getUpperEpochMillis(arrivalNanos)));
     }
 
     /** The data may still violate an index that is being built, so the backup has the unique index that it is to replace. */
@@ -127,6 +143,35 @@ public final class BackupOperations {
                             Json.toBytes(getReadySchema(schema, timestamp).withFeed(null)));
                     return runtime.getLoop().runInBackground(() -> ArchivePage.BODY_CODEC.toBytes(page));
                 });
+    }
+
+    private CompletableFuture<byte[]> readHistory(byte[] body) {
+        String[] cursors = new String(body, StandardCharsets.UTF_8).split(" ", 2);
+        long firstTimestamp = FeedCursor.parse(cursors[0]).version().commitTimestamp();
+        long lastTimestamp =
+                FeedCursor.parse(cursors[cursors.length - 1]).version().commitTimestamp();
+        return view.getTimestamp()
+                .thenCompose(presentTimestamp -> new FeedMerger(view)
+                        .fetchHistory(firstTimestamp, lastTimestamp, true)
+                        .thenApply(history -> ArchiveHistory.BODY_CODEC.toBytes(
+                                history.hasTime(lastTimestamp)
+                                        ? convertHistory(history, presentTimestamp)
+                                        : ArchiveHistory.EMPTY)));
+    }
+
+    /** An index that a schema has as ready had been checked against the data before that schema was stored. */
+    private static ArchiveHistory convertHistory(CommitHistory history, long presentTimestamp) {
+        return new ArchiveHistory(
+                new CommitHistory(history.anchors(), List.of()),
+                history.schemas().stream()
+                        .map(entry -> new ArchiveHistory.SchemaChange(
+                                entry.timestamp(),
+                                history.getEpochMillis(entry.timestamp(), Long.MAX_VALUE),
+                                Json.toBytes(getReadySchema(entry.schema(), presentTimestamp)
+                                        .withFeed(null)),
+                                entry.followsPrevious()))
+                        .toList(),
+                presentTimestamp);
     }
 
     private CompletableFuture<byte[]> readPage(PageRequest request) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.protocol.feed.CommitHistory;
 import io.stratagraph.protocol.feed.ElementChange;
 import io.stratagraph.protocol.feed.FeedCursor;
 import io.stratagraph.protocol.feed.FeedMerger;
@@ -83,7 +84,7 @@ final class ChangeLines {
     }
 
     /** Formats the transactions that the query selects, up to its limit. Calls may be concurrent with each other. */
-    Slice formatSlice(FeedMerger.Page part) throws IOException {
+    Slice formatSlice(FeedMerger.Page part, CommitHistory history) throws IOException {
         ByteArrayBuilder output = new ByteArrayBuilder();
         FeedCursor endCursor = part.cursor();
         int totalLineCount = lineCount;
@@ -95,12 +96,14 @@ final class ChangeLines {
                         : decoded.changes().stream()
                                 .filter(change -> query.labels().contains(change.label()))
                                 .toList();
+                long epochMillis =
+                        history.getEpochMillis(transaction.version().commitTimestamp(), decoded.epochMillis());
                 boolean isEarly = totalLineCount == 0
                         && query.since() != null
-                        && decoded.epochMillis() < query.since().toEpochMilli();
+                        && epochMillis < query.since().toEpochMilli();
                 if (!changes.isEmpty() && !isEarly) {
                     FeedCursor cursor = part.getCursorAfter(transaction);
-                    writeLine(json, cursor, decoded, changes);
+                    writeLine(json, cursor, new TransactionChanges(decoded.userName(), epochMillis, changes));
                     if (++totalLineCount == query.limit()) {
                         endCursor = cursor;
                         break;
@@ -121,8 +124,7 @@ final class ChangeLines {
         return slices.getLast().cursor;
     }
 
-    private static void writeLine(
-            JsonGenerator json, FeedCursor cursor, TransactionChanges transaction, List<ElementChange> changes)
+    private static void writeLine(JsonGenerator json, FeedCursor cursor, TransactionChanges transaction)
             throws IOException {
         json.writeStartObject();
         json.writeStringField("cursor", cursor.toString());
@@ -131,7 +133,7 @@ final class ChangeLines {
         json.writeStringField("commit_time", TIME_FORMAT.format(Instant.ofEpochMilli(transaction.epochMillis())));
         writeField(json, "user", transaction.userName().isEmpty() ? null : transaction.userName());
         json.writeArrayFieldStart("changes");
-        for (ElementChange change : changes) {
+        for (ElementChange change : transaction.changes()) {
             writeChange(json, change);
         }
         json.writeEndArray();

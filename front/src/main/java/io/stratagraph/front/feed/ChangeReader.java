@@ -97,9 +97,10 @@ public final class ChangeReader {
         reserveMemory(page);
         CompletableFuture<FeedCursor> added = page.transactions().isEmpty()
                 ? CompletableFuture.completedFuture(page.cursor())
-                : Futures.collectAll(lines.dividePage(page).stream()
-                                .map(part -> loop.runInBackground(() -> lines.formatSlice(part)))
-                                .toList())
+                : merger.fetchTimes(page)
+                        .thenCompose(history -> Futures.collectAll(lines.dividePage(page).stream()
+                                .map(part -> loop.runInBackground(() -> lines.formatSlice(part, history)))
+                                .toList()))
                         .thenApply(lines::addSlices);
         return added.thenAccept(cursor -> {
             if (isFinished(cursor, current)) {

@@ -6,6 +6,7 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.Version;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.PropertyValue;
+import io.stratagraph.protocol.feed.CommitHistory;
 import io.stratagraph.protocol.feed.FeedCursor;
 import io.stratagraph.protocol.feed.FeedMerger;
 import io.stratagraph.protocol.feed.FeedRecord;
@@ -100,10 +101,10 @@ class ChangeLinesTest {
                 .mapToObj(index -> createTransaction(new Version(5, index), index, PropertyValue.of(index)))
                 .toList());
         ChangeLines lines = new ChangeLines(ChangesQuery.parse(queryString));
-        ChangeLines.Slice expected = lines.formatSlice(page);
+        ChangeLines.Slice expected = lines.formatSlice(page, CommitHistory.EMPTY);
         List<ChangeLines.Slice> slices = new ArrayList<>();
         for (FeedMerger.Page part : lines.dividePage(page)) {
-            slices.add(lines.formatSlice(part));
+            slices.add(lines.formatSlice(part, CommitHistory.EMPTY));
         }
 
         assertThat(slices).hasSize(expectedSliceCount);
@@ -115,7 +116,10 @@ class ChangeLinesTest {
     private static String formatWrite(PropertyValue... values) throws IOException {
         FeedMerger.Page page = createPage(List.of(createTransaction(new Version(5, 10), 1000, values)));
         return new String(
-                new ChangeLines(ChangesQuery.parse("")).formatSlice(page).bytes(), StandardCharsets.US_ASCII);
+                new ChangeLines(ChangesQuery.parse(""))
+                        .formatSlice(page, CommitHistory.EMPTY)
+                        .bytes(),
+                StandardCharsets.US_ASCII);
     }
 
     private static FeedMerger.Page createPage(List<FeedMerger.Transaction> transactions) {

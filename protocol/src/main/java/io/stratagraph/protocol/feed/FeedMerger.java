@@ -70,17 +70,63 @@ public final class FeedMerger {
                         new FeedCursor(round.current.epoch(), findHighest(round.responses, BoundsResponse::start)));
     }
 
-    /** Returns a cursor up to a few minutes before the wall time {@code epochMillis}, by the clocks of the storage nodes. */
+    /**
+     * Returns a cursor after which all transactions from {@code epochMillis} on follow. For a time that the {@link CommitHistory} lacks,
+     * it is up to a few minutes earlier, by the marks of the logs.
+     */
     public CompletableFuture<FeedCursor> findCursorBefore(long epochMillis, long deadlineNanos) {
         return fetchBounds(epochMillis, true, deadlineNanos)
-                .thenApply(round -> new FeedCursor(round.current.epoch(), findHighest(round.responses, bounds -> {
-                    if (bounds.beforeTime() == null) {
-                        throw StratagraphException.invalidRequest(
-                                "The change feed does not reach back to time=%s. The cursor `earliest` names the oldest change that it has"
-                                        .formatted(Instant.ofEpochMilli(epochMillis)));
-                    }
-                    return bounds.beforeTime();
-                })));
+                .thenCompose(round -> fetchHistory(0, round.current.version().commitTimestamp(), false)
+                        .thenApply(history ->
+                                new FeedCursor(round.current.epoch(), findVersionBefore(epochMillis, round, history))));
+    }
+
+    private static Version findVersionBefore(long epochMillis, Round<BoundsResponse> round, CommitHistory history) {
+        Version start = findHighest(round.responses, BoundsResponse::start);
+        Version limit = round.current.version();
+        if (!history.anchors().isEmpty()) {
+            limit = Version.getLastAt(history.findLastTimestampBefore(epochMillis, limit.commitTimestamp()));
+            boolean isRecorded = history.hasTime(limit.commitTimestamp());
+            if (limit.compareTo(start) < 0
+                    && limit.compareTo(round.current.version()) < 0
+                    && history.hasTime(start.commitTimestamp())) {
+                throw createSeekError(epochMillis);
+            }
+            if (isRecorded) {
+                return Version.max(start, limit);
+            }
+        }
+        Version marked = findHighest(round.responses, bounds -> {
+            if (bounds.beforeTime() == null) {
+                throw createSeekError(epochMillis);
+            }
+            return bounds.beforeTime();
+        });
+        return marked.compareTo(limit) < 0 ? marked : Version.max(start, limit);
+    }
+
+    private static StratagraphException createSeekError(long epochMillis) {
+        return StratagraphException.invalidRequest(
+                "The change feed does not reach back to time=%s. The cursor `earliest` names the oldest change that it has"
+                        .formatted(Instant.ofEpochMilli(epochMillis)));
+    }
+
+    /** Returns the times of the transactions of {@code page}, which has at least one. */
+    public CompletableFuture<CommitHistory> fetchTimes(Page page) {
+        return fetchHistory(
+                page.transactions.getFirst().version.commitTimestamp(),
+                page.transactions.getLast().version.commitTimestamp(),
+                false);
+    }
+
+    /** Returns the times of a range of timestamps that the view has seen issued, and optionally its schemas. It is empty before feature version 5. */
+    public CompletableFuture<CommitHistory> fetchHistory(
+            long firstTimestamp, long lastTimestamp, boolean includesSchemas) {
+        return view.getMap().featureVersion().hasCommitHistory()
+                ? view.callAcrossLeaders(
+                        FeedMethods.GET_HISTORY,
+                        new FeedMethods.HistoryRequest(firstTimestamp, lastTimestamp, includesSchemas))
+                : CompletableFuture.completedFuture(CommitHistory.EMPTY);
     }
 
     /** Returns the longest retention that keeps the erasure period of every partition's leader. The feed may be off. */

@@ -21,7 +21,15 @@ public final class FeedMethods {
             .withWorkClass(WorkClass.BACKGROUND)
             .withPartition(request -> request.read().partition());
 
+    /** Served by the metadata leader, from feature version 5. */
+    public static final RpcMethod<HistoryRequest, CommitHistory> GET_HISTORY = RpcMethod.of(
+                    160, "feed.getHistory", HistoryRequest.class, CommitHistory.class)
+            .withWorkClass(WorkClass.COMMIT);
+
     private FeedMethods() {}
+
+    /** Asks for the history of a range of timestamps, whose last one must have been issued. */
+    public record HistoryRequest(long firstTimestamp, long lastTimestamp, boolean includesSchemas) {}
 
     /**
      * Makes a call a read at the issued {@code timestamp}: the leader needs its lease, and later prepares commit above it.

@@ -3,6 +3,8 @@ package io.stratagraph.storage.metadata;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.feed.CommitHistory;
+import java.util.List;
 
 /**
  * An entry in the log of the metadata partition. Its first byte, the index in the {@code permits} clause, serves as its
@@ -13,7 +15,9 @@ sealed interface MetadataCommand
                 MetadataCommand.ReplaceMapFormat1,
                 MetadataCommand.ReplaceMap,
                 MetadataCommand.RaiseMapVersion,
-                MetadataCommand.DeleteGroup {
+                MetadataCommand.DeleteGroup,
+                MetadataCommand.AppendAnchors,
+                MetadataCommand.ReplaceMapAndSchema {
     Codec<MetadataCommand> CODEC = Codecs.forType(MetadataCommand.class);
 
     /** Allows the leader to issue timestamps up to {@code limit}; every later leader starts above it. */
@@ -30,4 +34,10 @@ sealed interface MetadataCommand
 
     /** Makes every replica empty again, because empty disks have created the group in a cluster that already exists. */
     record DeleteGroup() implements MetadataCommand {}
+
+    /** Extends the times of the {@link RecordedHistory}. From feature version 5. */
+    record AppendAnchors(List<CommitHistory.TimeAnchor> anchors) implements MetadataCommand {}
+
+    /** A {@link ReplaceMap} that also records the schema of {@code map} as that from {@code timestamp} on. From feature version 5. */
+    record ReplaceMapAndSchema(ClusterMap map, long timestamp) implements MetadataCommand {}
 }

@@ -3,6 +3,7 @@ package io.stratagraph.storage.metadata;
 import io.stratagraph.model.ClusterId;
 import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.Timestamps;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterStatus;
@@ -59,6 +60,7 @@ final class MetadataLeader {
     private final RaftGroup group;
     private final Supplier<MetadataState> stateSupplier;
     private final TimestampOracle oracle;
+    private final HistoryRecorder historyRecorder;
     private final PlacementController placement;
     private final RecoveryCoordinator recovery;
     private final Cancellable placementTimer;
@@ -80,6 +82,8 @@ final class MetadataLeader {
             ClusterView view,
             RaftGroup group,
             Supplier<MetadataState> stateSupplier,
+            RecordedHistory history,
+            TrackedClock clock,
             StoredMap storedMap,
             Duration rebuildDelay) {
         this.rpc = runtime.getRpc();
@@ -90,6 +94,13 @@ final class MetadataLeader {
         this.group = group;
         this.stateSupplier = stateSupplier;
         this.oracle = new TimestampOracle(stateSupplier.get().reservedTimestamp(), loop.getNanos());
+        this.historyRecorder = new HistoryRecorder(
+                loop,
+                history,
+                clock,
+                () -> stateSupplier.get().map(),
+                this::replicateCommand,
+                TimestampOracle.getReservationStart(stateSupplier.get().reservedTimestamp()));
         this.placement = new PlacementController(rebuildDelay);
         this.recovery =
                 new RecoveryCoordinator(runtime, view, () -> stateSupplier.get().map(), this::updateMap);
@@ -102,6 +113,7 @@ final class MetadataLeader {
         placementTimer.cancel();
         announcementTimer.cancel();
         recovery.close();
+        historyRecorder.close();
         livenessChecks.values().forEach(check -> check.completeExceptionally(createNotLeaderError(config)));
     }
 
@@ -122,7 +134,7 @@ final class MetadataLeader {
             return replicateCommand(new MetadataCommand.RaiseMapVersion(request.mapVersion() + 1))
                     .thenCompose(ignored -> grantTimestamp(stableRequest));
         }
-        long timestamp = oracle.issueTimestamp(request.floor(), state.reservedTimestamp(), loop.getNanos());
+        long timestamp = issueTimestamp(request.floor());
         if (oracle.needsReservation(state.reservedTimestamp()) && reservation.isDone()) {
             reservation = replicateCommand(new MetadataCommand.ReserveTimestamps(oracle.getNextReservation()));
         }
@@ -136,6 +148,17 @@ final class MetadataLeader {
                 oracle.issueStableTimestamp(stableRequest.stableFloor(), sendsMap ? 0 : stableRequest.maxLag());
         return CompletableFuture.completedFuture(
                 new StableGrant(new Grant(timestamp, listVoters(), sendsMap ? map : null), stableTimestamp));
+    }
+
+    private long issueTimestamp(long floor) {
+        long nowNanos = loop.getNanos();
+        long timestamp = oracle.issueTimestamp(floor, stateSupplier.get().reservedTimestamp(), nowNanos);
+        historyRecorder.recordTimestamp(timestamp, oracle.getLeadNanos(), nowNanos);
+        return timestamp;
+    }
+
+    HistoryRecorder getHistoryRecorder() {
+        return historyRecorder;
     }
 
     record StableGrant(Grant grant, long stableTimestamp) {}
@@ -391,8 +414,24 @@ final class MetadataLeader {
                         || membership
                                 .getFormatGate()
                                 .tryAdmit(map.featureVersion().getNumber())
-                ? replicateCommand(new MetadataCommand.ReplaceMap(map))
+                ? replicateAdmittedMap(map)
                 : loop.delay(GATE_POLL_NANOS).thenCompose(_ -> replicateMap(map));
+    }
+
+    /** A recovery may adopt a schema that has changed long before, so that change gets no timestamp. */
+    private CompletableFuture<Long> replicateAdmittedMap(ClusterMap map) {
+        MetadataState state = stateSupplier.get();
+        if (closed
+                || !state.map().featureVersion().hasCommitHistory()
+                || !state.map().recovery().isServing()
+                || !RecordedHistory.isRequired(map)
+                || map.schema().equals(state.map().schema())) {
+            return replicateCommand(new MetadataCommand.ReplaceMap(map));
+        }
+        long timestamp = issueTimestamp(0);
+        return historyRecorder.logSchema(
+                map,
+                timestamp == TimestampOracle.EXHAUSTED ? state.reservedTimestamp() + Timestamps.ISSUE_STEP : timestamp);
     }
 
     /**

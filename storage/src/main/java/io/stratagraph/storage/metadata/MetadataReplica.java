@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica of the metadata partition: its Raft state machine. */
 final class MetadataReplica implements StateMachine {
+    private static final byte HISTORY_KEY_SUFFIX = 1;
+
     private final NodeRuntime runtime;
     private final Duration rebuildDelay;
     private final ClusterView view;
@@ -27,6 +29,8 @@ final class MetadataReplica implements StateMachine {
     private final StoredMap storedMap;
     private final byte[] stateKey;
     private final KeyValueSnapshots snapshots;
+    private final RecordedHistory history;
+    private final TrackedClock clock;
     private final RaftGroup group;
     private final CompletableFuture<Void> deletionRequest = new CompletableFuture<>();
 
@@ -36,6 +40,7 @@ final class MetadataReplica implements StateMachine {
     private long durableAppliedIndex;
 
     private boolean checkpointInFlight;
+    private boolean isDeleted;
     private @Nullable MetadataLeader leader;
 
     /** Opens the replica, whose state lies under {@code keyPrefix} in {@code store}. */
@@ -54,6 +59,10 @@ final class MetadataReplica implements StateMachine {
         this.store = store;
         this.storedMap = storedMap;
         this.stateKey = Arrays.copyOf(keyPrefix, keyPrefix.length + 1);
+        byte[] historyKey = stateKey.clone();
+        historyKey[keyPrefix.length] = HISTORY_KEY_SUFFIX;
+        this.history = new RecordedHistory(historyKey);
+        this.clock = new TrackedClock(runtime, () -> isDeleted ? ClusterMap.EMPTY : state.map());
         this.snapshots = KeyValueSnapshots.open(runtime.getLoop(), store, keyPrefix);
         loadState();
         this.group = host.openGroup(ClusterMap.METADATA_PARTITION, initialVoters, this);
@@ -83,6 +92,7 @@ final class MetadataReplica implements StateMachine {
     }
 
     void deleteState() {
+        isDeleted = true;
         snapshots.deleteState();
     }
 
@@ -90,10 +100,16 @@ final class MetadataReplica implements StateMachine {
         byte[] stored = store.get(stateKey);
         state = stored == null ? MetadataState.EMPTY : MetadataState.fromBytes(stored);
         durableAppliedIndex = state.appliedIndex();
+        history.loadHistory(store);
+        if (RecordedHistory.isRequired(state.map())) {
+            runtime.getLoop().execute(clock::startPolling);
+        }
     }
 
     private void writeState() {
-        store.write(new WriteBatch().put(stateKey, state.toBytes()));
+        WriteBatch batch = new WriteBatch().put(stateKey, state.toBytes());
+        history.addChanges(batch);
+        store.write(batch);
     }
 
     @Override
@@ -119,8 +135,14 @@ final class MetadataReplica implements StateMachine {
 
     @Override
     public void apply(long index, long term, byte[] command) {
-        FeatureVersion previousVersion = state.map().featureVersion();
+        ClusterMap previousMap = state.map();
+        FeatureVersion previousVersion = previousMap.featureVersion();
         state = state.apply(index, command);
+        if (command.length > 0
+                && (RecordedHistory.isRequired(previousMap) || RecordedHistory.isRequired(state.map()))) {
+            history.applyCommand(MetadataCommand.CODEC.fromBytes(command), previousMap, state.map());
+            clock.startPolling();
+        }
         int version = state.map().featureVersion().getNumber();
         int admittedVersion = runtime.getRpc().getMembership().getFormatGate().getAdmittedVersion();
         if (version > previousVersion.getNumber() && version > admittedVersion) {
@@ -153,7 +175,7 @@ final class MetadataReplica implements StateMachine {
 
     @Override
     public void onLeaderReady(long term) {
-        leader = new MetadataLeader(runtime, view, group, () -> state, storedMap, rebuildDelay);
+        leader = new MetadataLeader(runtime, view, group, () -> state, history, clock, storedMap, rebuildDelay);
     }
 
     @Override
@@ -173,6 +195,7 @@ final class MetadataReplica implements StateMachine {
     @Override
     public SnapshotSink installSnapshot(long index) {
         state = MetadataState.EMPTY;
+        history.clearHistory();
         durableAppliedIndex = 0;
         return snapshots.openSink(this::loadState);
     }

@@ -12,6 +12,7 @@ import io.stratagraph.protocol.cluster.MetadataProtocol.TimestampResponse;
 import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.protocol.cluster.RecoveryMethods;
+import io.stratagraph.protocol.feed.FeedMethods;
 import io.stratagraph.raft.RaftGroup;
 import io.stratagraph.raft.RaftHost;
 import io.stratagraph.runtime.Cancellable;
@@ -186,6 +187,9 @@ public final class MetadataService implements AutoCloseable {
                 (_, request) -> handleTimestampRequest(StableRequest.withoutLag(request))
                         .thenApply(StableResponse::response));
         rpc.register(MetadataProtocol.GET_STABLE_TIMESTAMP, (_, request) -> handleTimestampRequest(request));
+        rpc.register(
+                FeedMethods.GET_HISTORY,
+                (_, request) -> requireLeader().getHistoryRecorder().readHistory(request));
         rpc.register(MetadataProtocol.HEARTBEAT, (peer, heartbeat) -> handleHeartbeat(heartbeat));
         view.getLeases()
                 .registerHandler(

@@ -7,7 +7,7 @@ import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.raft.UnanimousElection;
 import java.util.List;
 
-/** The whole replicated state of the metadata partition, which is stored as one value. */
+/** The replicated state of the metadata partition beside its {@link RecordedHistory}, which is stored as one value. */
 record MetadataState(long appliedIndex, long reservedTimestamp, ClusterMap map) {
     static final MetadataState EMPTY = new MetadataState(0, 0, ClusterMap.EMPTY);
 
@@ -25,7 +25,9 @@ record MetadataState(long appliedIndex, long reservedTimestamp, ClusterMap map) 
                 new MetadataState(index, Math.max(reservedTimestamp, limit), map);
             case MetadataCommand.ReplaceMapFormat1(ClusterMapFormat1 next) -> replaceMap(index, next.toClusterMap());
             case MetadataCommand.ReplaceMap(ClusterMap next) -> replaceMap(index, next);
-            case MetadataCommand.DeleteGroup _ -> new MetadataState(index, reservedTimestamp, map);
+            case MetadataCommand.ReplaceMapAndSchema(ClusterMap next, long _) -> replaceMap(index, next);
+            case MetadataCommand.DeleteGroup _, MetadataCommand.AppendAnchors _ ->
+                new MetadataState(index, reservedTimestamp, map);
             case MetadataCommand.RaiseMapVersion(long version) ->
                 new MetadataState(index, reservedTimestamp, map.withVersion(Math.max(map.version(), version)));
         };

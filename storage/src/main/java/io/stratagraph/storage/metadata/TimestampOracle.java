@@ -18,6 +18,7 @@ final class TimestampOracle {
     /**
      * Each new leader of a partition brings a floor up to 1 s ahead. Timestamps then lose 1 ns in this many, until the clock has caught up.
      * If they stood still instead, the stable timestamp could not trail them, and every read would wait for pending writes.
+     * The stored anchors of the commit history assume this rate.
      */
     private static final int SLEW_DIVISOR = 4;
 
@@ -66,6 +67,16 @@ final class TimestampOracle {
                 ? position
                 : Math.clamp(lowestPosition, stablePosition + Timestamps.ISSUE_STEP, position);
         return stablePosition;
+    }
+
+    /** Returns how far the last issued timestamp was ahead of the clock. */
+    long getLeadNanos() {
+        return offsetNanos;
+    }
+
+    /** Returns the position at which the leader that has logged {@code reservedTimestamp} did so. */
+    static long getReservationStart(long reservedTimestamp) {
+        return Math.max(0, reservedTimestamp - RESERVATION_LENGTH);
     }
 
     boolean needsReservation(long reservedTimestamp) {

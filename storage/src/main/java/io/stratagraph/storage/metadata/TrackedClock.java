@@ -1,0 +1,72 @@
+package io.stratagraph.storage.metadata;
+
+import io.stratagraph.protocol.cluster.ClusterMap;
+import io.stratagraph.protocol.expiry.MajorityClock;
+import io.stratagraph.runtime.NodeRuntime;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A metadata replica's wall time: its monotonic clock plus an offset, which changes only when it leaves the bounds of the {@link
+ * MajorityClock}. Followers track it too, so a new leader has the time even if one node is down and another has a wrong clock.
+ */
+final class TrackedClock {
+    private static final long ROUND_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Half of the resolution of a report. */
+    private static final long MARGIN_MICROS = 500;
+
+    private final NodeRuntime runtime;
+    private final Supplier<ClusterMap> mapSupplier;
+    private MajorityClock.@Nullable Bounds bounds;
+    private long offsetMicros = Long.MIN_VALUE;
+    private boolean isPolling;
+
+    TrackedClock(NodeRuntime runtime, Supplier<ClusterMap> mapSupplier) {
+        this.runtime = runtime;
+        this.mapSupplier = mapSupplier;
+    }
+
+    /** Polls the storage nodes for as long as the map requires a history. */
+    void startPolling() {
+        if (isPolling || !RecordedHistory.isRequired(mapSupplier.get())) {
+            return;
+        }
+        isPolling = true;
+        MajorityClock.fetchBounds(runtime, mapSupplier.get()).whenComplete((result, error) -> {
+            if (error == null) {
+                bounds = result;
+                proposeOffset(offsetMicros);
+            }
+            runtime.getLoop().schedule(ROUND_DELAY_NANOS, () -> {
+                isPolling = false;
+                startPolling();
+            });
+        });
+    }
+
+    /** Returns false until a majority has reported. */
+    boolean hasTime() {
+        return bounds != null;
+    }
+
+    /** Returns the wall time minus the monotonic clock. */
+    long getOffsetMicros() {
+        return offsetMicros;
+    }
+
+    /** Takes the offset within the last bounds that is nearest to {@code candidateMicros}. */
+    void proposeOffset(long candidateMicros) {
+        if (bounds == null) {
+            return;
+        }
+        long lower = bounds.lowerOffsetMicros();
+        long upper = Math.max(lower, bounds.upperOffsetMicros());
+        if (candidateMicros < lower) {
+            offsetMicros = Math.min(lower + MARGIN_MICROS, upper);
+        } else {
+            offsetMicros = candidateMicros > upper ? Math.max(upper - MARGIN_MICROS, lower) : candidateMicros;
+        }
+    }
+}
