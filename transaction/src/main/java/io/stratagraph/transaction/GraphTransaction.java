@@ -97,6 +97,14 @@ public final class GraphTransaction {
     }
 
     /**
+     * Records that a result has the properties of a vertex. Returns whether they count as read: in {@code g.tx()}, and in a transaction that
+     * several requests share.
+     */
+    public boolean registerReturnedProperties() {
+        return validatesResults() || (state != null && state.reads().addReturnedProperties());
+    }
+
+    /**
      * Lets tests of the existence of {@code ids} succeed without a read, and leaves them to the commit. If a vertex turns out to be absent, the
      * transaction runs again. Returns false, and has no effect, if it cannot do that or {@code ids} are too many.
      */

@@ -56,6 +56,9 @@ final class IdempotentWrite<T> implements Function<GraphTransaction, Completable
 
     private T decodeResult(byte[] claimValue) {
         StoredWrite stored = StoredWrite.CODEC.fromBytes(claimValue);
+        if (stored.fingerprints().isEmpty()) {
+            throw new UnverifiableResendException();
+        }
         if (!stored.matches(fingerprints)) {
             throw StratagraphException.invalidRequest(
                     "The idempotencyKey was already used for a different write, so this one was not applied. A resend must have the same steps and values; a new write needs a new key");

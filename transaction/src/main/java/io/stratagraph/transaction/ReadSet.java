@@ -56,12 +56,39 @@ final class ReadSet {
     private Isolation isolation = Isolation.SERIALIZABLE;
     private int claimCount;
 
+    /** Whether the reads are validated as under {@link Isolation#SERIALIZABLE}, with the properties of returned vertices, whatever a query asks for. */
+    private boolean validatesAllReads;
+
+    private boolean hasWeakReads;
+
     ReadSet(WriteSet writes) {
         this.writes = writes;
     }
 
     void setIsolation(Isolation newIsolation) {
-        isolation = newIsolation;
+        hasWeakReads |= newIsolation == Isolation.SNAPSHOT;
+        isolation = validatesAllReads ? Isolation.SERIALIZABLE : newIsolation;
+    }
+
+    /** Must precede the first read. */
+    void validateAllReads() {
+        validatesAllReads = true;
+    }
+
+    /** Records that a result has the properties of a vertex, and returns whether {@link #validateAllReads} was called. */
+    boolean addReturnedProperties() {
+        hasWeakReads = true;
+        return validatesAllReads;
+    }
+
+    /** Returns whether a query has made reads that need not hold at the commit of a transaction of its own. */
+    boolean hasWeakReads() {
+        return hasWeakReads;
+    }
+
+    /** Returns whether the transaction has searched by index or scan, under any isolation. */
+    boolean hasSearches() {
+        return searches.getCount() > 0;
     }
 
     Isolation getIsolation() {

@@ -16,8 +16,7 @@ record StoredWrite(List<String> fingerprints, byte[] result) {
                     "stored result",
                     List.of(reader -> new StoredWrite(List.of(), reader.readRaw(reader.getRemaining()))));
 
-    /** A write in format 1 matches every other, because refusing its resend would report it as not applied. */
     boolean matches(List<String> otherFingerprints) {
-        return fingerprints.isEmpty() || !Collections.disjoint(fingerprints, otherFingerprints);
+        return !Collections.disjoint(fingerprints, otherFingerprints);
     }
 }

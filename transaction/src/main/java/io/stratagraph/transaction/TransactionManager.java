@@ -34,6 +34,7 @@ import io.stratagraph.transaction.read.StorageRefusedException;
 import io.stratagraph.transaction.search.IndexClient;
 import io.stratagraph.transaction.search.SnapshotExpiredException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -266,7 +267,13 @@ public final class TransactionManager {
         }
         return Futures.callSafely(transaction::planUpsertConditions)
                 .thenCompose(_ -> planCommit(transaction))
-                .whenComplete((mutations, error) -> recordReads(transaction))
+                .whenComplete((_, error) -> {
+                    if (error == null) {
+                        recordReads(transaction);
+                    } else {
+                        rollBack(transaction);
+                    }
+                })
                 .thenCompose(mutations -> sendCommit(transaction, mutations));
     }
 
@@ -618,6 +625,7 @@ public final class TransactionManager {
                             && aborted.abort.reason() != AbortReason.VERTEX_MARKED;
                 case StorageRefusedException _ -> refusedReadCount++ < MAX_REFUSED_READ_RETRY_COUNT;
                 case SnapshotExpiredException _ -> expiredSearchCount++ < MAX_EXPIRED_SEARCH_RETRY_COUNT;
+                case UnverifiableResendException _ -> false;
                 default -> isUnknown && isIdempotent;
             };
             long backoffNanos = getBackoffNanos();
@@ -638,9 +646,10 @@ public final class TransactionManager {
                 // Such an error describes the snapshot, as a taken unique value does.
                 publishSnapshot(snapshotTimestamp, context.getDeadlineNanos())
                         .whenComplete((_, timeout) -> result.completeExceptionally(
-                                timeout == null || context.getCancellation() != null
+                                timeout == null
                                         ? error
-                                        : Futures.unwrap(timeout)));
+                                        : Objects.requireNonNullElse(
+                                                context.getCancellation(), Futures.unwrap(timeout))));
             }
         }
 

@@ -99,6 +99,14 @@ record WriteState(SnapshotCache cache, WriteSet writes, ReadSet reads, AssumedVe
         });
     }
 
+    /** Returns whether the transaction reads and writes only the properties of {@code vertex}, and reads only keys of its slot. */
+    boolean isConfinedTo(ElementId vertex) {
+        return writes.getVertexChanges().stream().allMatch(change -> change.id.equals(vertex))
+                && writes.getEdgeChanges().isEmpty()
+                && writes.getExplicitMutations().isEmpty()
+                && reads.collectConditions().stream().allMatch(read -> read.getSlot() == vertex.getSlot());
+    }
+
     long estimateRetainedBytes() {
         return writes.getSize().getByteCount()
                 + writes.getSize().getIdBytes()

@@ -262,8 +262,13 @@ public final class PartitionRoute {
         }
     }
 
+    /** Returns whether the latest attempts found no leader, however long ago. */
+    public boolean isLeaderInDoubt() {
+        return failureCount > 1;
+    }
+
     boolean isKnownLeaderless() {
-        return failureCount > 1 && getNanos() - lastFailureNanos < LEADERLESS_NANOS;
+        return isLeaderInDoubt() && getNanos() - lastFailureNanos < LEADERLESS_NANOS;
     }
 
     /** Returns false if {@link #isWaitingForLeader} stays false until the next failure or unanswered probe. */
@@ -288,7 +293,7 @@ public final class PartitionRoute {
 
     /** Returns whether this loop has found no leader for longer than an election takes. */
     public boolean isOutageProlonged() {
-        return failureCount > 1 && exceedsElectionTime(lastFailureNanos - firstFailureNanos);
+        return isLeaderInDoubt() && exceedsElectionTime(lastFailureNanos - firstFailureNanos);
     }
 
     /** Returns whether an election would have ended within the last {@code waitNanos}. A majority may first wait for a stalled leader. */

@@ -94,6 +94,17 @@ public final class PartitionRouter {
         return getRoute(partition).isKnownLeaderless();
     }
 
+    /** Completes with whether a leader of {@code partition} has responded by {@code deadlineNanos}. */
+    public CompletableFuture<Boolean> probeLeader(int partition, long deadlineNanos) {
+        return callLeader(
+                        partition,
+                        RoutingMethods.GET_LEADER_TERM,
+                        partition,
+                        deadlineNanos,
+                        term -> term > 0 ? null : new Redirect(null))
+                .handle((_, error) -> error == null);
+    }
+
     /** Returns whether calls to some partition wait for a leader, or for one that does not respond. */
     public boolean hasLeaderlessPartition() {
         suspectRoutes.removeIf(route -> !route.isSuspect());

@@ -143,15 +143,17 @@ public final class CommitCoordinator {
         }
         for (int partition : shares.keySet()) {
             // A prepare record that cannot be decided would block the readers of the healthy participants.
-            boolean isUndecidable = (shares.size() > 1 || check != null) && router.isKnownLeaderless(partition);
             PartitionRoute route = router.getRoute(partition);
-            if (isUndecidable ? route.isOutageProlonged() : !route.tryAdmitLeaderCall()) {
-                return refuseWithoutRetry(
-                        "Partition=%d is unavailable: no leader responds. `cluster status` shows the cause."
-                                .formatted(partition));
+            if ((shares.size() > 1 || check != null) && route.isLeaderInDoubt()) {
+                return router.isKnownLeaderless(partition)
+                        ? refuseLeaderless(partition)
+                        : router.probeLeader(partition, waitDeadlineNanos)
+                                .thenCompose(hasLeader -> hasLeader
+                                        ? commitWithinWindows(request, check, waitDeadlineNanos)
+                                        : refuseLeaderless(partition));
             }
-            if (isUndecidable) {
-                return refuseCommit("Partition=%d has no leader".formatted(partition));
+            if (!route.tryAdmitLeaderCall()) {
+                return refuseLeaderless(partition);
             }
             if (request.mutations().size() <= MAX_SMALL_MUTATION_COUNT
                     && getWindow(partition).isFull()) {
@@ -159,8 +161,10 @@ public final class CommitCoordinator {
                         .waitForCapacity(waitDeadlineNanos - nowNanos)
                         .thenCompose(hasCapacity -> hasCapacity
                                 ? commitWithinWindows(request, check, waitDeadlineNanos)
-                                : refuseWithoutRetry("Partition=%d is overloaded: it has too many writes queued"
-                                        .formatted(partition)));
+                                : refuseWithoutRetry(
+                                        partition,
+                                        "Partition=%d is overloaded: it has too many writes queued"
+                                                .formatted(partition)));
             }
         }
         Witness witness = check == null ? null : Witness.choose(view, shares.keySet(), check, loop.getRandom());
@@ -243,9 +247,20 @@ public final class CommitCoordinator {
         return CompletableFuture.completedFuture(new CommitResult.Aborted(AbortReason.UNAVAILABLE, message, null));
     }
 
+    private CompletableFuture<CommitResult> refuseLeaderless(int partition) {
+        return router.getRoute(partition).isOutageProlonged()
+                ? refuseWithoutRetry(
+                        partition,
+                        "Partition=%d is unavailable: no leader responds. `cluster status` shows the cause."
+                                .formatted(partition))
+                : CompletableFuture.completedFuture(new CommitResult.Aborted(
+                        AbortReason.UNAVAILABLE, "Partition=%d has no leader".formatted(partition), null, partition));
+    }
+
     /** The front server does not retry this reason, so the request leaves it at once. */
-    private static CompletableFuture<CommitResult> refuseWithoutRetry(String message) {
-        return CompletableFuture.completedFuture(new CommitResult.Aborted(AbortReason.OVERLOADED, message, null));
+    private static CompletableFuture<CommitResult> refuseWithoutRetry(int partition, String message) {
+        return CompletableFuture.completedFuture(
+                new CommitResult.Aborted(AbortReason.OVERLOADED, message, null, partition));
     }
 
     private PrepareWindow getWindow(int partition) {
@@ -305,6 +320,7 @@ public final class CommitCoordinator {
         private final List<Voter> prepared = new ArrayList<>();
 
         private int outstandingCount;
+        private int abortingPartition = CommitResult.Aborted.NO_PARTITION;
         private String unknownCause = "a participant no longer has a record of it";
 
         Attempt(CommitRequest request, TransactionKey key, Set<Integer> keyPartitions, @Nullable Witness witness) {
@@ -448,10 +464,11 @@ public final class CommitCoordinator {
                 }
                 result.complete(new CommitResult.Committed(committed.commitTimestamp(), sendCommit(committed)));
             } else if (tally.getDecision() instanceof TransactionStatus.Aborted aborted) {
+                abortingPartition = aborted.equals(status) ? partition : abortingPartition;
                 sendDecision(ResolveRequest.ABORTED);
                 if (witness == null || outstandingCount == 0) {
-                    result.complete(
-                            new CommitResult.Aborted(aborted.reason(), aborted.message(), aborted.failedCondition()));
+                    result.complete(new CommitResult.Aborted(
+                            aborted.reason(), aborted.message(), aborted.failedCondition(), abortingPartition));
                 }
             } else if (outstandingCount == 0) {
                 result.complete(new CommitResult.Unknown(

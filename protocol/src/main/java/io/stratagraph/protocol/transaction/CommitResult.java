@@ -20,9 +20,17 @@ public sealed interface CommitResult {
      * Nothing was applied, and nothing will be.
      *
      * @param failedCondition the key of a conflict or the taken id, where known
+     * @param partition the participant that refused the transaction or could not be asked, or {@link #NO_PARTITION}
      */
     record Aborted(
-            AbortReason reason, String message, @Nullable ReadCondition failedCondition) implements CommitResult {}
+            AbortReason reason, String message, @Nullable ReadCondition failedCondition, int partition)
+            implements CommitResult {
+        public static final int NO_PARTITION = -1;
+
+        public Aborted(AbortReason reason, String message, @Nullable ReadCondition failedCondition) {
+            this(reason, message, failedCondition, NO_PARTITION);
+        }
+    }
 
     /** The transaction is applied whole or not at all; the storage leaders decide it. */
     record Unknown(String message) implements CommitResult {}

@@ -28,7 +28,7 @@ record Witness(int partition, CommitCheck check) {
             boolean isPreferred = router.getLeader(partition).equals(preferredLeader);
             if ((isPreferred || witness == null)
                     && !keyPartitions.contains(partition)
-                    && !router.isKnownLeaderless(partition)) {
+                    && !router.getRoute(partition).isLeaderInDoubt()) {
                 witness = new Witness(partition, check);
                 if (isPreferred) {
                     break;

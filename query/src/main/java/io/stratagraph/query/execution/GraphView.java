@@ -72,6 +72,10 @@ final class GraphView {
         }
     }
 
+    boolean registerReturnedProperties() {
+        return transaction.registerReturnedProperties();
+    }
+
     boolean validatesResults() {
         return transaction.validatesResults();
     }

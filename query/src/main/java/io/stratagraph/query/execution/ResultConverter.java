@@ -56,7 +56,7 @@ final class ResultConverter {
         return graph.loadVertices(
                         converter.vertices,
                         withProperties ? null : List.of(),
-                        withProperties && graph.validatesResults())
+                        withProperties && !converter.vertices.isEmpty() && graph.registerReturnedProperties())
                 .thenCombine(graph.loadVertices(converter.endpoints, List.of(), false), (records, labels) -> {
                     converter.vertexRecords = records.iterator();
                     converter.endpointRecords = labels.iterator();

@@ -73,16 +73,6 @@ class KnownStorageIssuesTest {
         }
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void refusesAnotherWriteWithAnIdempotencyKeyOfTheFirstRelease() throws Exception {
-        try (TestCluster test = StoredClusters.startCopy(Path.of("stored-data", "0.1.0"), directory)) {
-            assertThat(test.runCommand("query", "g.with('idempotencyKey', 'payment-1').addV('other').id()")
-                            .errorOutput())
-                    .startsWith("INVALID_REQUEST");
-        }
-    }
-
     /**
      * Writes 200 vertices while {@code laggingName} is down, and then leaves {@code stoppedName} down. {@code restoredName} returns as
      * from a memory snapshot, which restores a data directory together with its restart record.

@@ -147,15 +147,16 @@ class StoredDataTest {
         cluster.runSuccessfully("graph", "verify");
     }
 
-    /** Release 0.1.0 stored no digest of the write, so its key matches any write. */
+    /** Release 0.1.0 stored no digest of the write, so a request with its key may or may not be a resend. */
     private static void assertIdempotencyKey(TestCluster cluster, Path release) throws IOException {
         String resend = Files.readAllLines(release.resolve("logged.gremlin")).getLast();
-        assertThat(cluster.runSuccessfully("query", resend)).contains("edge-2");
         TestCluster.CommandResult other =
                 cluster.runCommand("query", "g.with('idempotencyKey', 'payment-1').addV('duplicate').id()");
         if (release.endsWith("0.1.0")) {
-            assertThat(other.output()).contains("edge-2");
+            assertThat(cluster.runCommand("query", resend).errorOutput()).startsWith("UNKNOWN_OUTCOME");
+            assertThat(other.errorOutput()).startsWith("UNKNOWN_OUTCOME");
         } else {
+            assertThat(cluster.runSuccessfully("query", resend)).contains("edge-2");
             assertThat(other.errorOutput()).startsWith("INVALID_REQUEST");
         }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.VertexQuery;
@@ -15,6 +16,7 @@ import io.stratagraph.protocol.feed.FeedCursor;
 import io.stratagraph.protocol.feed.FeedMerger;
 import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.runtime.Futures;
+import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.simulation.SimulatedMessage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -163,6 +165,27 @@ class StableTimestampTest {
 
         assertThatThrownBy(() -> cluster.simulation.await(refused)).hasMessageStartingWith("CONSTRAINT_VIOLATION");
         assertThat(readValues(NEW_ID)).isEqualTo(Front.toProperties(7L));
+    }
+
+    /** The error describes a snapshot that later reads may lack. */
+    @Test
+    void cancelledWriteReportsNoConstraintViolationOfAnUnpublishedSnapshot() {
+        keepBusy(writer);
+        RequestContext context = writer.transactions.createContext(
+                writer.getLoop().getNanos() + Duration.ofSeconds(1).toNanos());
+
+        CompletableFuture<Void> write = Futures.callOnLoop(
+                writer.getLoop(),
+                () -> writer.transactions.runWrite(
+                        context,
+                        transaction -> transaction.verifySpeculation().thenRun(() -> {
+                            cluster.holdTimestamps(
+                                    message -> message.getSource().equals(writer.node));
+                            context.cancel(StratagraphException.retryable("timeout"));
+                            throw StratagraphException.constraintViolation("taken");
+                        })));
+
+        assertThatThrownBy(() -> cluster.simulation.await(write)).hasMessageStartingWith("RETRYABLE");
     }
 
     @Test

@@ -43,7 +43,10 @@ public final class ScriptRunner {
     }
 
     public ScriptRunner(int vertexCount, int shardCount) {
-        IndexCluster cluster = new IndexCluster(1, 3, shardCount);
+        this(vertexCount, new IndexCluster(1, 3, shardCount));
+    }
+
+    public ScriptRunner(int vertexCount, IndexCluster cluster) {
         simulation = cluster.simulation;
         front = cluster.addFront(false);
         front.applySchema(Front.createIndex(Front.KEY, IndexType.LONG, true));

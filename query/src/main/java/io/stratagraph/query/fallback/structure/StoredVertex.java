@@ -154,9 +154,9 @@ public final class StoredVertex implements Vertex, TieBreaker.SortableVertex {
         return record;
     }
 
-    /** Returns this vertex as a result, with its properties. Only {@code g.tx()} registers that as a read. */
+    /** Returns this vertex as a result, with its properties. The transaction decides whether that is a read. */
     public Vertex detachWithProperties() {
-        if (graph.getBridge().validatesResults()) {
+        if (graph.getBridge().registerReturnedProperties()) {
             readAllValues();
         } else if (!loaded) {
             graph.getElements().loadWithPrefetchGroup(this);

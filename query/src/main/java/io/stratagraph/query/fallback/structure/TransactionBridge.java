@@ -77,8 +77,8 @@ public final class TransactionBridge {
         return transaction.isReadOnly();
     }
 
-    boolean validatesResults() {
-        return transaction.validatesResults();
+    boolean registerReturnedProperties() {
+        return transaction.registerReturnedProperties();
     }
 
     /** Returns the number of batches so far that had to wait for another node. */

@@ -119,6 +119,11 @@ public final class Attempt {
         return assumedVertexIds.stream().anyMatch(id -> snapshot.findVertex(id) == null);
     }
 
+    /** Returns whether the attempt sees uncommitted writes of other requests. It then reads no snapshot, so all of its reads must hold at the commit. */
+    boolean followsWriter() {
+        return predecessor != null && predecessor.findLastWriter() != null;
+    }
+
     /** Returns the first attempt of this one's transaction. */
     Attempt getFirstOfTransaction() {
         return predecessor == null ? this : predecessor.getFirstOfTransaction();

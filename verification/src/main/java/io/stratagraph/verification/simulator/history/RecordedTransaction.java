@@ -69,11 +69,15 @@ public final class RecordedTransaction {
                     () -> "readVertices %s %s %s -> %s".formatted(ids, query, isolation, actual),
                     createCheck.apply(ids),
                     createCheck.apply(
-                            isolation == Isolation.SERIALIZABLE
+                            mustHoldAtCommit(isolation)
                                     ? ids
                                     : actual.stream().map(VertexRecord::id).toList())));
             return actual;
         });
+    }
+
+    private boolean mustHoldAtCommit(Isolation isolation) {
+        return isolation == Isolation.SERIALIZABLE || attempt.followsWriter();
     }
 
     /** Returns whether all {@code ids} exist. Three of four attempts assume that if they may, as the executor does. */
@@ -113,7 +117,7 @@ public final class RecordedTransaction {
                     attempt.addStep(new Step(
                             () -> "readEdges %s %s %s -> %s".formatted(vertex, query, isolation, actual),
                             check,
-                            isolation == Isolation.SERIALIZABLE ? check : _ -> {}));
+                            mustHoldAtCommit(isolation) ? check : _ -> {}));
                     return actual;
                 });
     }
