@@ -49,6 +49,7 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [commit-protocol](decisions/commit-protocol.md) | Committing in one replication round |
 | [decided-commits](decisions/decided-commits.md) | Reading a commit before its decision is logged |
 | [front-transactions](decisions/front-transactions.md) | Snapshot reads and buffered writes on the front server |
+| [batch-equivalence](decisions/batch-equivalence.md) | Validating all reads of a batch of contended writes |
 | [hot-keys](decisions/hot-keys.md) | Blind writes and counters on one vertex |
 | [check-then-write](decisions/check-then-write.md) | Edge ranges and snapshot isolation |
 | [expiry-units](decisions/expiry-units.md) | Epoch seconds and milliseconds in expiry rules |
