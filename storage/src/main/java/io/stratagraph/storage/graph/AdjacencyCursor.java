@@ -2,8 +2,10 @@ package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.typed.Codecs;
+import io.stratagraph.storage.format.KeyLayout;
 import io.stratagraph.storage.format.StoredEntry;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Where the next page of an {@link AdjacencyScan} starts. Front servers treat the encoded form as opaque.
@@ -22,4 +24,11 @@ record AdjacencyCursor(
         List<StoredEntry> candidates) {
     static final Codec<AdjacencyCursor> CODEC = Codecs.forType(AdjacencyCursor.class);
     static final AdjacencyCursor START = new AdjacencyCursor(0, 0, new byte[0], List.of(), List.of());
+
+    /** Returns false if a stored key is of another vertex, or of another partition, whose name tokens differ. */
+    boolean belongsTo(byte[] unitKey) {
+        return (scannedKey.length == 0 || KeyLayout.startsWith(scannedKey, unitKey))
+                && Stream.concat(lastReturned.stream(), candidates.stream())
+                        .allMatch(entry -> KeyLayout.startsWith(entry.key(), unitKey));
+    }
 }

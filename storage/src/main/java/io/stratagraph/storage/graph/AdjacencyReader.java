@@ -1,6 +1,7 @@
 package io.stratagraph.storage.graph;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.codec.ByteReader;
 import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.query.AdjacencyPage;
@@ -112,6 +113,10 @@ final class AdjacencyReader {
             return AdjacencyCursor.START;
         }
         AdjacencyCursor decoded = AdjacencyCursor.CODEC.fromBytes(cursor);
+        if (!decoded.belongsTo(unitKey)) {
+            throw StratagraphException.retryable(
+                    "The vertex has moved to another partition between two pages of a read");
+        }
         edgeLayouts.checkEpoch(unitKey, timestamp, decoded.epoch());
         return decoded;
     }
