@@ -132,6 +132,31 @@ public final class EdgeFormat {
         return new EdgeRecord(edgeKey, properties);
     }
 
+    /** Like {@link VertexRow#measureExpansion}, for the label and the property keys of a half. */
+    public long measureExpansion(byte[] key, byte[] value) {
+        if (!names.hasLongName()) {
+            return 0;
+        }
+        ByteReader reader = layout.readOwner(key);
+        ElementId.skip(reader);
+        long byteCount = names.measureExpansion(reader);
+        if (OrderType.fromOrdinal(reader.readByte()) != OrderType.NONE) {
+            byteCount += names.measureExpansion(reader);
+        }
+        return byteCount + measureValueExpansion(value);
+    }
+
+    /** Like {@link #measureExpansion}, without the names in the key. */
+    public long measureValueExpansion(byte[] value) {
+        long byteCount = 0;
+        if (names.hasLongName()) {
+            for (ByteReader values = new ByteReader(value); values.hasRemaining(); ValueCodec.skipValue(values)) {
+                byteCount += names.measureExpansion(values);
+            }
+        }
+        return byteCount;
+    }
+
     /** Returns the property {@code name} in the stored {@code value} of an edge, or null. */
     @Nullable
     public Object findProperty(byte[] value, String name) {

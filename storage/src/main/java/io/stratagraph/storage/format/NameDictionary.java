@@ -22,6 +22,9 @@ public final class NameDictionary {
     private static final int MAX_TOKEN_COUNT = 4096;
     private static final int MAX_NAME_LENGTH = 256;
 
+    /** Shorter names expand a page by a small factor only. */
+    private static final int MIN_LONG_NAME_BYTES = 32;
+
     private final List<String> names;
 
     /** Each name as {@link ByteWriter#writeString} writes it. */
@@ -30,6 +33,7 @@ public final class NameDictionary {
     private final Map<String, byte[]> encodings = new HashMap<>();
     private final ObjIntConsumer<String> onNewToken;
     private @Nullable NameDictionary readOnlyCopy;
+    private boolean hasLongName;
 
     /** {@code names} are the stored names in token order; {@code onNewToken} stores another. */
     public NameDictionary(List<String> names, ObjIntConsumer<String> onNewToken) {
@@ -93,6 +97,20 @@ public final class NameDictionary {
         }
     }
 
+    /** Returns whether some token stands for so many bytes that the size of a page must count the names. */
+    boolean hasLongName() {
+        return hasLongName;
+    }
+
+    /** Advances {@code reader} past a name, and returns how many bytes decoding it adds. */
+    int measureExpansion(ByteReader reader) {
+        int token = reader.readVarInt();
+        if (token == 0) {
+            reader.skip(reader.readVarInt());
+        }
+        return token == 0 ? 0 : wireNames.get(token - 1).length;
+    }
+
     /** Returns the number of tokens, which changes whenever an encoding does. */
     public int getSize() {
         return names.size();
@@ -141,6 +159,7 @@ public final class NameDictionary {
     private void addName(String name) {
         names.add(name);
         wireNames.add(Codecs.STRING.toBytes(name));
+        hasLongName |= wireNames.getLast().length >= MIN_LONG_NAME_BYTES;
         ByteWriter writer = new ByteWriter(16);
         writer.writeVarInt(names.size());
         encodings.put(name, writer.toByteArray());

@@ -46,6 +46,19 @@ public final class VertexRow {
         return writer.toByteArray();
     }
 
+    /** Returns how many bytes the names of {@code row} add when it is decoded, or 0 if all {@code names} are short. */
+    public static long measureExpansion(byte[] row, NameDictionary names) {
+        if (!names.hasLongName()) {
+            return 0;
+        }
+        ByteReader reader = new ByteReader(row);
+        long byteCount = names.measureExpansion(reader);
+        for (VertexRow fields = new VertexRow(reader); fields.nextField(); ) {
+            byteCount += names.measureExpansion(fields.newReaderAt(fields.fieldOffset));
+        }
+        return byteCount;
+    }
+
     /** Returns a cursor before the first of {@code fields}, which have no label before them. */
     public static VertexRow openFields(byte[] fields) {
         return new VertexRow(new ByteReader(fields));

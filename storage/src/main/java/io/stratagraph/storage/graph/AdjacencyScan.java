@@ -397,12 +397,16 @@ final class AdjacencyScan {
 
     private void addCandidate(SortCandidate candidate) {
         if (candidates.add(candidate)) {
-            candidateBytes += candidate.getByteCount();
+            candidateBytes += measureCandidate(candidate);
         }
         while (candidates.size() > getBatchSize()
-                || candidateBytes - candidates.last().getByteCount() >= MAX_ORDERED_BATCH_BYTES) {
-            candidateBytes -= candidates.removeLast().getByteCount();
+                || candidateBytes - measureCandidate(candidates.last()) >= MAX_ORDERED_BATCH_BYTES) {
+            candidateBytes -= measureCandidate(candidates.removeLast());
         }
+    }
+
+    private long measureCandidate(SortCandidate candidate) {
+        return candidate.getByteCount() + format.measureValueExpansion(candidate.entry.value());
     }
 
     private boolean isBatchFull() {
@@ -411,7 +415,7 @@ final class AdjacencyScan {
 
     private byte[] readValue(EntryCursor cursor) {
         byte[] value = cursor.getValue();
-        budget -= value.length / VALUE_BYTES_PER_ENTRY;
+        budget -= (int) ((value.length + format.measureValueExpansion(value)) / VALUE_BYTES_PER_ENTRY);
         return value;
     }
 

@@ -18,7 +18,7 @@ public final class CopyReader {
     private static final List<KeySpace> SPACES =
             List.of(KeySpace.VERTEX, KeySpace.OUT_EDGE, KeySpace.IN_EDGE, KeySpace.CLAIM);
 
-    /** {@code byteCount} is the stored size of {@code mutations}. */
+    /** {@code byteCount} is about the encoded size of {@code mutations}. */
     public record Page(List<Mutation> mutations, long byteCount) {}
 
     private final GraphScanner scanner;
@@ -39,16 +39,13 @@ public final class CopyReader {
     public Page readPage(int maxEntryCount) {
         KeySpace space = SPACES.get(spaceIndex);
         List<Mutation> mutations = new ArrayList<>();
-        long[] byteCount = {0};
-        cursor = scanner.scanPage(space, cursor, maxEntryCount, (key, value) -> {
-                    mutations.add(decodeEntry(space, key, value));
-                    byteCount[0] += key.length + value.length;
-                })
-                .cursor();
+        GraphScanner.Page page = scanner.scanPage(
+                space, cursor, maxEntryCount, (key, value) -> mutations.add(decodeEntry(space, key, value)));
+        cursor = page.cursor();
         if (cursor == null && ++spaceIndex == SPACES.size()) {
             markedIds.forEach(id -> mutations.add(new Mutation.MarkVertex(id, false)));
         }
-        return new Page(mutations, byteCount[0]);
+        return new Page(mutations, page.byteCount());
     }
 
     public boolean isFinished() {

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class GraphScanner {
     static final int MAX_PAGE_BYTES = 1 << 20;
 
-    record Page(int examinedCount, byte @Nullable [] cursor) {}
+    /** {@code byteCount} is about the size of the examined entries with their names in full. */
+    record Page(int examinedCount, long byteCount, byte @Nullable [] cursor) {}
 
     /** The entries of a snapshot. */
     @FunctionalInterface
@@ -81,7 +82,7 @@ final class GraphScanner {
         return scanPage(space, VersionedStore.ALL_LABELS, cursor, maxExamined, visitor);
     }
 
-    /** Ends the page when the entries reach {@link #MAX_PAGE_BYTES}. */
+    /** Ends the page when the entries, with their names in full, reach {@link #MAX_PAGE_BYTES}. */
     private Page scanPage(
             KeySpace space,
             byte[][] vertexLabels,
@@ -93,20 +94,27 @@ final class GraphScanner {
             range = range.intersect(new KeyRange(cursor, range.toKey()));
         }
         int maxCount = Math.clamp(maxExamined, 1, maxPageEntries);
+        EdgeFormat format = new EdgeFormat(layout, names);
         int count = 0;
         long byteCount = 0;
         try (EntryCursor entries = snapshot.openCursor(range, vertexLabels)) {
             while (entries.next()) {
                 if (count == maxCount || byteCount >= MAX_PAGE_BYTES) {
-                    return new Page(count, entries.getKey());
+                    return new Page(count, byteCount, entries.getKey());
                 }
                 byte[] key = entries.getKey();
                 byte[] value = entries.getValue();
                 visitor.accept(key, value);
                 count++;
-                byteCount += key.length + value.length;
+                byteCount += key.length
+                        + value.length
+                        + switch (space) {
+                            case VERTEX -> VertexRow.measureExpansion(value, names);
+                            case OUT_EDGE, IN_EDGE -> format.measureExpansion(key, value);
+                            default -> 0;
+                        };
             }
         }
-        return new Page(count, null);
+        return new Page(count, byteCount, null);
     }
 }
