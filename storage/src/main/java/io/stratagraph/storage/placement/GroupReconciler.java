@@ -75,7 +75,10 @@ final class GroupReconciler {
         return status.leaderName() != null && slowNodes.contains(status.leaderName());
     }
 
-    /** Removes an unresponsive voter at once, and a working one only when the voters that stay are all caught up. */
+    /**
+     * Removes an unresponsive voter at once, and a working one when the responsive voters that stay are caught up and suffice for a majority.
+     * It does not wait for an absent one: four voters tolerate no further failure, and only three can deactivate it.
+     */
     private Optional<Step> findVoterRemoval() {
         if (configuration.voters().size() <= targets.size()) {
             return Optional.empty();
@@ -89,7 +92,14 @@ final class GroupReconciler {
         if (unresponsive.isPresent()) {
             return Optional.of(createRemoval(unresponsive.get().nodeName()));
         }
-        if (!targets.stream().filter(configuration::isVoter).allMatch(this::isCaughtUp)) {
+        List<String> remaining = configuration.voters().stream()
+                .filter(name -> !name.equals(
+                        leaving.isEmpty()
+                                ? status.leaderName()
+                                : leaving.getFirst().nodeName()))
+                .toList();
+        if (remaining.stream().anyMatch(name -> targets.contains(name) && isResponsive(name) && !isCaughtUp(name))
+                || remaining.stream().filter(this::isCaughtUp).count() <= remaining.size() / 2) {
             return Optional.empty();
         }
         return leaving.isEmpty()
@@ -99,6 +109,11 @@ final class GroupReconciler {
 
     boolean canTakeOver(String nodeName) {
         return !nodeName.equals(status.leaderName()) && configuration.isVoter(nodeName) && isCaughtUp(nodeName);
+    }
+
+    private boolean isResponsive(String nodeName) {
+        return status.followers().stream()
+                .noneMatch(follower -> follower.nodeName().equals(nodeName) && !follower.isResponsive());
     }
 
     private boolean isCaughtUp(String nodeName) {
