@@ -88,6 +88,8 @@ public final class GraphStore implements AutoCloseable {
     private byte[] firstUncountedKey;
 
     private final boolean wasOpenedEmpty;
+    private Schema currentSchema = Schema.EMPTY;
+    private boolean derivesIntents = true;
     private boolean isDiscarded;
 
     GraphStore(GraphEngine engine, KeyLayout layout, UnitCache cache) {
@@ -134,14 +136,21 @@ public final class GraphStore implements AutoCloseable {
         if (isDiscarded) {
             return;
         }
-        vertices.setSchema(schema);
-        edgeIntents.setSchema(schema);
+        currentSchema = schema;
+        setDerivesIntents(derivesIntents);
         claims.setSchema(schema);
         claimSweep.setSchema(schema);
         invalidExpiryTimes.setSchema(schema);
         if (edgeLayouts.setOrders(schema.edgeOrders(), names)) {
             migration.restart();
         }
+    }
+
+    /** While {@code isEnabled} is false, {@link #apply} computes no index keys and emits no intent record. */
+    public void setDerivesIntents(boolean isEnabled) {
+        derivesIntents = isEnabled;
+        vertices.setSchema(isEnabled ? currentSchema : Schema.EMPTY);
+        edgeIntents.setSchema(isEnabled ? currentSchema : Schema.EMPTY);
     }
 
     /** Returns true while some edges are not yet stored in the schema's edge order. Reads are right meanwhile. */

@@ -36,10 +36,10 @@ public final class EntryPreloader {
     private static final int LARGE_ENTRY_BYTES = 2 << 20;
 
     /** A large write or row is held as loaded, as a delta, as the new row and in the history. */
-    private static final int COPIES_PER_BYTE = 4;
+    static final int COPIES_PER_BYTE = 4;
 
     /** Another loop holds the memory, so there is no event to wait for. */
-    private static final long RESERVATION_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    static final long RESERVATION_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     /** Slicing first waits for a write-back, which a commit of up to this many slices is not worth. */
     private static final int MAX_UNSLICED_SLICE_COUNT = 4;
@@ -99,6 +99,7 @@ public final class EntryPreloader {
     private final StateWriter writer;
     private final PartitionState state;
     private final GraphStore graph;
+    private final ImportedRows importedRows;
     private final Long2ObjectMap<Entry> entriesByIndex = new Long2ObjectOpenHashMap<>();
 
     /** The prepare records of those entries, which the state does not have yet. */
@@ -119,6 +120,7 @@ public final class EntryPreloader {
         this.writer = writer;
         this.state = state;
         this.graph = state.getGraph();
+        this.importedRows = new ImportedRows(loop, state, writer);
     }
 
     /** See {@link StateMachine#prepareToApply}. {@code decoder} is called once per entry. */
@@ -136,7 +138,9 @@ public final class EntryPreloader {
                 nextCommands = decodeLargePrepares(decoder.get());
                 nextCommandsIndex = index;
             }
-            if (index != nextCommandsIndex || !(isNext ? isDone(nextCommands, onReady) : nextCommands.isDone())) {
+            if (index != nextCommandsIndex
+                    || !(isNext ? isDone(nextCommands, onReady) : nextCommands.isDone())
+                    || !importedRows.tryApplyAhead(nextCommands.join(), isNext, onReady)) {
                 return false;
             }
             entry = createEntry(nextCommands.join());
@@ -278,7 +282,8 @@ public final class EntryPreloader {
             } else if (command instanceof Command.Split(SplitStep step)) {
                 ImportBatch.Records records = step.getRecords();
                 entry.encodedBytes += records.byteCount();
-                records.commits().forEach(commit -> entry.addMutations(commit.mutations()));
+                records.commits()
+                        .forEach(commit -> entry.addMutations(state.getSplit().listRemainingMutations(commit)));
             } else if (command instanceof Command.RaiseWatermark watermark) {
                 entry.watermark = Math.max(entry.watermark, watermark.timestamp());
             }
@@ -300,13 +305,13 @@ public final class EntryPreloader {
         }
     }
 
-    private static void release(@Nullable LoadedKeys keys) {
+    static void release(@Nullable LoadedKeys keys) {
         if (keys != null) {
             keys.close();
         }
     }
 
-    private static boolean isDone(@Nullable CompletableFuture<?> load, Runnable onReady) {
+    static boolean isDone(@Nullable CompletableFuture<?> load, Runnable onReady) {
         if (load == null || load.isDone()) {
             return true;
         }

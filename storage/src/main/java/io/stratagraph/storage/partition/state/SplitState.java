@@ -1,16 +1,19 @@
 package io.stratagraph.storage.partition.state;
 
+import io.stratagraph.model.ElementId;
 import io.stratagraph.model.Slots;
 import io.stratagraph.model.Version;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.KeyPrefixes;
 import io.stratagraph.model.codec.typed.Codecs;
+import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.protocol.cluster.Recovery;
 import io.stratagraph.protocol.split.ImportBatch;
 import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.WriteBatch;
 import io.stratagraph.storage.partition.state.PartitionKeys.Section;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +64,9 @@ public final class SplitState {
     private long nextSequence;
     private @Nullable Version feedStart;
 
+    /** The vertices whose mutations in the next batch of records {@link ImportedRows} has applied already. */
+    private Set<ElementId> skippedVertices = Set.of();
+
     private boolean isChanged;
 
     /** {@code state} must have its graph. */
@@ -82,6 +88,7 @@ public final class SplitState {
         if (phase == Phase.GRAPH_DELETED) {
             state.getGraph().discard();
         }
+        state.getGraph().setDerivesIntents(phase != Phase.IMPORTING);
     }
 
     public Phase getPhase() {
@@ -159,7 +166,7 @@ public final class SplitState {
     /** Only a partition that the cluster map requires takes part in a recovery, so an incomplete target has lost the end of its log. */
     void onSuspended() {
         if (phase == Phase.IMPORTING) {
-            phase = Phase.IDLE;
+            endImport();
             isChanged = true;
             state.getEpochState().requireRepair();
         }
@@ -184,17 +191,42 @@ public final class SplitState {
         }
     }
 
-    private void applyBatch(ImportBatch batch) {
-        boolean isNext = batch.step() instanceof ImportBatch.Open
+    /** Returns whether applying {@code batch} now has an effect. */
+    boolean acceptsBatch(ImportBatch batch) {
+        return batch.step() instanceof ImportBatch.Open
                 ? snapshotTimestamp == 0 && state.getEpochState().getEpoch() == Recovery.FIRST_EPOCH
                 : phase == Phase.IMPORTING && batch.sequence() == getNextSequence(batch.snapshotTimestamp());
-        if (!isNext) {
-            return;
+    }
+
+    void skipVertices(Set<ElementId> vertices) {
+        skippedVertices = vertices;
+    }
+
+    /** Returns the mutations of {@code commit}, of the next batch of records, that are not applied yet. */
+    List<Mutation> listRemainingMutations(ImportBatch.Commit commit) {
+        return skippedVertices.isEmpty()
+                ? commit.mutations()
+                : commit.mutations().stream()
+                        .filter(mutation -> !skippedVertices.contains(ImportedRows.findVertex(mutation)))
+                        .toList();
+    }
+
+    private void applyBatch(ImportBatch batch) {
+        if (acceptsBatch(batch)) {
+            applyNextBatch(batch);
         }
+        if (batch.step() instanceof ImportBatch.Records) {
+            skippedVertices = Set.of();
+        }
+    }
+
+    private void applyNextBatch(ImportBatch batch) {
         nextSequence++;
         switch (batch.step()) {
             case ImportBatch.Open open -> {
                 phase = Phase.IMPORTING;
+                // The index replicas have the postings of the copy from the source.
+                state.getGraph().setDerivesIntents(false);
                 snapshotTimestamp = batch.snapshotTimestamp();
                 state.getGraph().collectHistory(snapshotTimestamp);
                 state.getEpochState().beginCounting();
@@ -202,16 +234,21 @@ public final class SplitState {
                 state.apply(new Command.NarrowSlots(open.slots()));
                 state.apply(new Command.SetSchema(open.schema()));
             }
-            // The index replicas have these postings from the source.
             case ImportBatch.Records records ->
                 records.commits()
-                        .forEach(commit -> state.getGraph().apply(commit.version(), commit.mutations(), _ -> {}));
+                        .forEach(commit ->
+                                state.getGraph().apply(commit.version(), listRemainingMutations(commit), _ -> {}));
             case ImportBatch.Activate activate -> applyActivation(activate);
         }
     }
 
-    private void applyActivation(ImportBatch.Activate activate) {
+    private void endImport() {
         phase = Phase.IDLE;
+        state.getGraph().setDerivesIntents(true);
+    }
+
+    private void applyActivation(ImportBatch.Activate activate) {
+        endImport();
         state.raiseHighestCommitTimestamp(activate.highestCommitTimestamp());
         state.apply(new Command.ExtendLease(Math.max(activate.leaseTimestamp(), activate.highestCommitTimestamp())));
         state.getEpochState().adoptEpoch(activate.epoch());
