@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the commits that a source has applied after its snapshot from its feed log, in log order. */
 final class CommitReplay {
-    private static final int PAGE_BYTES = 512 << 10;
-
     /** One commit; {@code byteCount} is the encoded size of its mutations. */
     record Commit(Version version, List<Mutation> mutations, int byteCount) {}
 
@@ -25,25 +23,45 @@ final class CommitReplay {
     /** The last record read, while further fragments of it may follow. */
     private @Nullable FeedRecord openRecord;
 
+    /** Any mark of {@code log}, and the size of the entries between it and the start of the replay. */
+    private final FeedLog.Mark origin;
+
+    private final long startBytes;
     private long position;
+    private long readBytes;
 
     /** Starts at the end of {@code log}, so the timestamp of the snapshot must be issued afterwards. */
     CommitReplay(PartitionContext context, FeedLog log) {
         this.context = context;
         this.log = log;
         this.position = log.getEnd();
+        this.origin = log.getMarks().getFirst();
+        this.startBytes = log.getByteCountAfter(origin);
     }
 
     long getRemainingCount() {
         return log.getEnd() - position;
     }
 
+    /** Returns about the size of the entries since the start of the replay. */
+    long getLoggedBytes() {
+        return log.getByteCountAfter(origin) - startBytes;
+    }
+
+    long getReadBytes() {
+        return readBytes;
+    }
+
+    long getRemainingBytes() {
+        return getLoggedBytes() - readBytes;
+    }
+
     /** Returns the next commits that are above {@code snapshotTimestamp}. Those may have been applied before the snapshot was pinned. */
-    CompletableFuture<List<Commit>> readPage(long snapshotTimestamp) {
+    CompletableFuture<List<Commit>> readPage(long snapshotTimestamp, int pageBytes) {
         requireEntries();
         return (log.isInMemory(position)
-                        ? CompletableFuture.completedFuture(log.readAfter(position, PAGE_BYTES))
-                        : log.loadAfter(position, PAGE_BYTES, context.engine()))
+                        ? CompletableFuture.completedFuture(log.readAfter(position, pageBytes))
+                        : log.loadAfter(position, pageBytes, context.engine()))
                 .thenCompose(entries -> {
                     requireEntries();
                     List<FeedRecord> records = joinFragments(entries);
@@ -70,6 +88,7 @@ final class CommitReplay {
                 records.add(new FeedRecord(entry.version(), entry.schemaVersion(), new ArrayList<>(1)));
             }
             records.getLast().fragments().add(entry.fragment());
+            readBytes += entry.estimateByteCount();
         }
         position += entries.size();
         openRecord = position < log.getEnd() && !records.isEmpty() ? records.removeLast() : null;

@@ -47,6 +47,7 @@ public final class LeaderTerm {
     final LockTable locks;
     final LockManager lockManager;
     final WriteQuota quota;
+    final SplitThrottle splitThrottle = new SplitThrottle();
     public final ChangeStream stream = new ChangeStream(this);
 
     private final WaitList unblockedRequests = new WaitList();

@@ -41,6 +41,8 @@ public final class PrepareService {
 
     private static final int MAX_OPEN_VOTE_COUNT = 16_384;
 
+    private static final long THROTTLE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
     private static final String LATE_SEARCH_CAUSE = "did not validate the searches in time";
 
     /** A request that arrives before its command is applied. Copies of the request share it. */
@@ -226,7 +228,24 @@ public final class PrepareService {
             if (!contents.searches().isEmpty()) {
                 searchCheck = new SearchCheck(term, contents.searches(), record.startTimestamp());
             }
-            run();
+            if (term.splitThrottle.isOn()) {
+                passSplitThrottle(Objects.requireNonNull(vote.loader)
+                        .updateApplyCost(contents)
+                        .getRewriteBytes());
+            } else {
+                run();
+            }
+        }
+
+        /** A front server repeats a commit that this rejects, as it does during the freeze, so the client only waits. */
+        private void passSplitThrottle(long rowBytes) {
+            if (term.isEnded() || term.splitThrottle.tryAdmit(record.encodedMutations().length, rowBytes)) {
+                run();
+            } else if (canWait()) {
+                term.context.loop().schedule(THROTTLE_POLL_NANOS, () -> passSplitThrottle(rowBytes));
+            } else {
+                onRejected(AbortReason.WRONG_PARTITION, "delays large writes until its split has caught up");
+            }
         }
 
         @Override

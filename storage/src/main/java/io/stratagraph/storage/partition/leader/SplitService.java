@@ -37,7 +37,9 @@ public final class SplitService {
     private @Nullable TransferDriver driver;
 
     private boolean isEndRequested;
-    private boolean isEndProposed;
+
+    /** Whether a step that begins or ends a transfer is not applied yet. A second {@code Begin} would be ignored. */
+    private boolean isStepProposed;
 
     /** When this leader first knew that the partition is retired. */
     private long retiredNanos;
@@ -53,7 +55,7 @@ public final class SplitService {
     public void followMap() {
         ClusterMap map = term.context.view().getMap();
         int partition = term.state.getPartition();
-        if (term.isEnded() || isEndProposed || !map.recovery().isMapConfirmed()) {
+        if (term.isEnded() || isStepProposed || !map.recovery().isMapConfirmed()) {
             return;
         }
         if (!split.isSource()) {
@@ -65,7 +67,7 @@ public final class SplitService {
             if (map.slots().hasState(partition, State.RETIRED)) {
                 retireSource();
             } else if (map.slots().isServing(partition) && split.getPhase() != Phase.GRAPH_DELETED) {
-                endStaleTransfer(map);
+                cancelIfRequired(map);
             }
         }
     }
@@ -78,13 +80,16 @@ public final class SplitService {
         }
     }
 
-    /** Ends a transfer that {@code map} has cancelled, or that has no driver. The source must have its graph, since the targets are deleted. */
-    private void endStaleTransfer(ClusterMap map) {
+    /** Ends a transfer that {@code map} has cancelled, that has no driver, or that would fill a disk. The source must have its graph, since the targets are deleted. */
+    private void cancelIfRequired(ClusterMap map) {
         if (map.slots().isDeleted(split.getTargets().getFirst())
                 || map.recovery().epoch() > split.getBeginEpoch()) {
             proposeEnd(new SplitStep.Cancel());
-        } else if (driver == null && !isEndRequested) {
-            requestEnd(split.getTargets().getFirst(), "the leader of the source has changed");
+        } else if (!isEndRequested) {
+            String cause = driver == null ? "the leader of the source has changed" : driver.findDiskShortage();
+            if (cause != null) {
+                requestEnd(split.getTargets().getFirst(), cause);
+            }
         }
     }
 
@@ -109,17 +114,17 @@ public final class SplitService {
             case SplitStep.Freeze _ -> term.clock.onLeaseApplied(term.state.getLeaseTimestamp());
             case SplitStep.Unfreeze _ -> term.clock.resumeLeases();
             case SplitStep.Cancel _ -> {
-                isEndProposed = false;
+                isStepProposed = false;
                 term.clock.resumeLeases();
                 followMap();
             }
             case SplitStep.Retire _ -> {
-                isEndProposed = false;
+                isStepProposed = false;
                 retiredNanos = term.getNanos();
                 term.clock.getWaiters().resumeAll();
             }
-            case SplitStep.DeleteGraph _ -> isEndProposed = false;
-            case SplitStep.Begin _, SplitStep.Import _ -> {}
+            case SplitStep.Begin _, SplitStep.DeleteGraph _ -> isStepProposed = false;
+            case SplitStep.Import _ -> {}
         }
     }
 
@@ -140,6 +145,7 @@ public final class SplitService {
         TransferDriver started =
                 new TransferDriver(term, reads, map.slots().listSuccessors(term.state.getPartition(), State.INCOMING));
         driver = started;
+        isStepProposed = true;
         Futures.callSafely(started::runTransfer)
                 .handle((_, error) -> error == null ? null : describeFailure(Futures.unwrap(error)))
                 .thenCompose(cause -> requestEnd(started.listTargetIds().getFirst(), cause))
@@ -186,7 +192,7 @@ public final class SplitService {
     }
 
     private void proposeEnd(SplitStep step) {
-        isEndProposed = true;
+        isStepProposed = true;
         term.batcher.append(new Command.Split(step));
     }
 }

@@ -25,6 +25,9 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,8 +36,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ol>
  *   <li>The source logs its commits. The driver then pins a new timestamp, and sends that snapshot.
- *   <li>It replays the later commits until few remain, and every replica of the targets keeps up.
- *   <li>The source freezes, and its prepared transactions resolve. If that takes too long, it unfreezes and continues to replay.
+ *   <li>It replays the later commits until few remain, and every replica of the targets keeps up. {@link ReplayControl} may slow the writes for that.
+ *   <li>The source freezes, its prepared transactions resolve, and all but a page is replayed. If that takes too long, it unfreezes and continues to replay.
  *   <li>The targets get the last commits and the source's lease.
  * </ol>
  */
@@ -46,9 +49,6 @@ final class TransferDriver {
     private static final long MAX_TARGET_BACKLOG_BYTES = 64 << 10;
 
     private static final long MAX_BACKLOG_BYTES = 2 << 20;
-
-    /** About what one call replays, and so what writes wait for. */
-    private static final int MAX_FROZEN_REPLAY_COUNT = 1024;
 
     private static final int MAX_FREEZE_COUNT = 10;
 
@@ -74,18 +74,17 @@ final class TransferDriver {
     private final Schema schema;
     private final long epoch;
     private final CopyPacer pacer;
+    private final SplitThrottle throttle;
+    private final TransferDiskCheck diskCheck;
 
     /** By first slot. */
     private final NavigableMap<Integer, TargetChannel> channels = new TreeMap<>();
 
+    private LongSupplier loggedBytes = () -> 0;
     private long snapshotTimestamp;
     private long snapshotNanos;
     private long copiedCount;
 
-    /** The commits that remained at the last pause of the replay. */
-    private long pausedReplayCount = Long.MAX_VALUE;
-
-    private int freezeCount;
     private long freezeNanos;
     private String progress = "starting";
 
@@ -98,6 +97,11 @@ final class TransferDriver {
         this.schema = state.getSchema();
         this.epoch = state.getEpochState().getEpoch();
         this.pacer = new CopyPacer(loop);
+        this.throttle = term.splitThrottle;
+        this.diskCheck = new TransferDiskCheck(
+                term.context,
+                Stream.concat(Stream.of(state.getPartition()), listTargetIds().stream())
+                        .toList());
     }
 
     List<Integer> listTargetIds() {
@@ -108,6 +112,12 @@ final class TransferDriver {
         return progress;
     }
 
+    /** Returns why the transfer must be cancelled before it fills a disk, or null. Call it about once a second. */
+    @Nullable
+    String findDiskShortage() {
+        return diskCheck.findShortage(loggedBytes.getAsLong());
+    }
+
     /** Returns how long the source has been frozen. */
     long getFrozenMillis() {
         return TimeUnit.NANOSECONDS.toMillis(loop.getNanos() - freezeNanos);
@@ -115,10 +125,19 @@ final class TransferDriver {
 
     /** Completes when every target is activated. After a failure, the caller must have the targets deleted. */
     CompletableFuture<Void> runTransfer() {
-        return logStep(new SplitStep.Begin(listTargetIds()), Phase.COPYING).thenCompose(_ -> {
-            CommitReplay replay = new CommitReplay(term.context, state.getFeedLog());
-            return pinSnapshot().thenCompose(this::copySnapshot).thenCompose(_ -> handOver(replay));
-        });
+        return logStep(new SplitStep.Begin(listTargetIds()), Phase.COPYING)
+                .thenCompose(_ -> copyAndHandOver())
+                .whenComplete((_, _) -> throttle.turnOff());
+    }
+
+    private CompletableFuture<Void> copyAndHandOver() {
+        CommitReplay replay = new CommitReplay(term.context, state.getFeedLog());
+        loggedBytes = replay::getLoggedBytes;
+        return pinSnapshot().thenCompose(this::copySnapshot).thenCompose(_ -> handOver(replay));
+    }
+
+    private CompletableFuture<Void> handOver(CommitReplay replay) {
+        return new Handover(replay).tryHandOver(loop.getNanos());
     }
 
     private CompletableFuture<GraphSnapshot> pinSnapshot() {
@@ -176,96 +195,6 @@ final class TransferDriver {
                 }));
     }
 
-    private CompletableFuture<Void> handOver(CommitReplay replay) {
-        progress = "replaying recent writes";
-        return catchUp(replay, loop.getNanos())
-                .thenCompose(_ -> term.context.view().getTimestamp())
-                .thenCompose(timestamp -> {
-                    progress = "switching";
-                    freezeNanos = loop.getNanos();
-                    return logStep(new SplitStep.Freeze(timestamp + FROZEN_LEASE_LENGTH), Phase.FROZEN);
-                })
-                .thenCompose(_ -> waitUntil(() -> isDrained() || loop.getNanos() - freezeNanos > DRAIN_TIMEOUT_NANOS))
-                .thenCompose(_ -> isDrained() ? activateTargets(replay) : postponeHandover(replay));
-    }
-
-    private boolean isDrained() {
-        return state.getPreparedTransactions().isEmpty();
-    }
-
-    private CompletableFuture<Void> postponeHandover(CommitReplay replay) {
-        if (++freezeCount == MAX_FREEZE_COUNT) {
-            throw StratagraphException.retryable(
-                    "the source's transactions did not resolve in any of freezeCount=" + freezeCount);
-        }
-        progress = "waiting for unresolved transactions";
-        return logStep(new SplitStep.Unfreeze(), Phase.COPYING)
-                .thenCompose(_ -> loop.delay(FREEZE_RETRY_DELAY_NANOS))
-                .thenCompose(_ -> handOver(replay));
-    }
-
-    /** A copy that only a majority has could be lost with data that every replica of the source has long had, so all replicas must keep up. */
-    private CompletableFuture<Void> catchUp(CommitReplay replay, long startNanos) {
-        long pageStartNanos = loop.getNanos();
-        return replayPage(replay)
-                .thenCompose(_ -> Futures.collectAll(channels.values().stream()
-                        .map(channel -> channel.sendBatches(WorkClass.BACKGROUND, TARGET_TIMEOUT_NANOS))
-                        .toList()))
-                .thenCompose(responses -> {
-                    if (replay.getRemainingCount() > MAX_FROZEN_REPLAY_COUNT) {
-                        return pauseReplay(replay, pageStartNanos).thenCompose(_ -> catchUp(replay, loop.getNanos()));
-                    }
-                    long waitNanos = loop.getNanos() - startNanos;
-                    boolean isReplicated = responses.stream().allMatch(ImportResponse::isReplicated);
-                    if (!isReplicated && waitNanos > TARGET_TIMEOUT_NANOS) {
-                        throw StratagraphException.retryable("a replica of a target does not keep up");
-                    }
-                    boolean isWarm = waitNanos > WARMING_TIMEOUT_NANOS
-                            || responses.stream().allMatch(ImportResponse::isWarm);
-                    boolean hasHistory = loop.getNanos() - snapshotNanos
-                            >= term.context.options().historyWindow().toNanos() / HISTORY_WINDOW_DIVISOR;
-                    return isReplicated && isWarm && hasHistory
-                            ? CompletableFuture.completedFuture(null)
-                            : loop.delay(REPLAY_POLL_NANOS).thenCompose(_ -> catchUp(replay, startNanos));
-                });
-    }
-
-    /** The replay must outpace the writes, so it pauses only after it has gained on them. */
-    private CompletableFuture<Void> pauseReplay(CommitReplay replay, long pageStartNanos) {
-        if (replay.getRemainingCount() > pausedReplayCount - MAX_FROZEN_REPLAY_COUNT) {
-            return CompletableFuture.completedFuture(null);
-        }
-        pausedReplayCount = replay.getRemainingCount();
-        return pacer.pauseAfterPage(pageStartNanos);
-    }
-
-    /** The source is frozen and has no prepared transaction, so its feed log is complete. */
-    private CompletableFuture<Void> activateTargets(CommitReplay replay) {
-        return replayPage(replay).thenCompose(_ -> {
-            if (replay.getRemainingCount() > 0) {
-                return sendBatches(WorkClass.COMMIT, ACTIVATION_TIMEOUT_NANOS)
-                        .thenCompose(_ -> activateTargets(replay));
-            }
-            ImportBatch.Activate activation = new ImportBatch.Activate(
-                    state.getPartition(),
-                    epoch,
-                    state.getLeaseTimestamp(),
-                    state.getHighestCommitTimestamp(),
-                    state.getFeedLog().getHighestVersion(),
-                    state.getFeedLog().listEpochEnds());
-            channels.values().forEach(channel -> channel.addStep(activation));
-            return sendBatches(WorkClass.COMMIT, ACTIVATION_TIMEOUT_NANOS).thenRun(() -> {});
-        });
-    }
-
-    private CompletableFuture<Void> replayPage(CommitReplay replay) {
-        requireValidTransfer();
-        return replay.readPage(snapshotTimestamp).thenAccept(commits -> {
-            requireValidTransfer();
-            commits.forEach(commit -> routeMutations(commit.version(), commit.mutations(), commit.byteCount()));
-        });
-    }
-
     private void routeMutations(Version version, List<Mutation> mutations, long byteCount) {
         int meanBytes = (int) (byteCount / Math.max(1, mutations.size()));
         for (Mutation mutation : mutations) {
@@ -306,6 +235,174 @@ final class TransferDriver {
         }
         if (term.context.view().getMap().slots().isDeleted(targets.getFirst().partition())) {
             throw StratagraphException.retryable("the targets were deleted");
+        }
+    }
+
+    /** The steps after the copy. */
+    private final class Handover {
+        private final CommitReplay replay;
+        private final ReplayControl control;
+
+        /** The commits that remained at the last pause of the replay. */
+        private long pausedReplayCount = Long.MAX_VALUE;
+
+        /** When the replay last was not ready for a freeze, apart from the writes in progress. */
+        private long unreadyNanos;
+
+        private long earliestFreezeNanos;
+        private int freezeCount;
+
+        Handover(CommitReplay replay) {
+            this.replay = replay;
+            this.control = new ReplayControl(loop, replay, throttle);
+        }
+
+        CompletableFuture<Void> tryHandOver(long notBeforeNanos) {
+            earliestFreezeNanos = notBeforeNanos;
+            unreadyNanos = loop.getNanos();
+            return catchUp(loop.getNanos())
+                    .thenCompose(_ -> term.context.view().getTimestamp())
+                    .thenCompose(this::freezeSource)
+                    .thenCompose(_ -> waitUntil(() -> isDrained() || isFreezeExpired()))
+                    .thenCompose(_ -> isDrained()
+                            ? activateTargets()
+                            : postponeHandover(CompletableFuture.completedFuture(null)));
+        }
+
+        private CompletableFuture<Void> freezeSource(long timestamp) {
+            progress = "switching";
+            freezeNanos = loop.getNanos();
+            return logStep(new SplitStep.Freeze(timestamp + FROZEN_LEASE_LENGTH), Phase.FROZEN);
+        }
+
+        private boolean isDrained() {
+            return state.getPreparedTransactions().isEmpty();
+        }
+
+        private boolean isFreezeExpired() {
+            return loop.getNanos() - freezeNanos > DRAIN_TIMEOUT_NANOS;
+        }
+
+        /** Unfreezes at once, and continues after {@code openCalls}. Large writes wait before the next freeze. */
+        private CompletableFuture<Void> postponeHandover(CompletableFuture<?> openCalls) {
+            if (++freezeCount == MAX_FREEZE_COUNT) {
+                throw StratagraphException.retryable(
+                        "the source's last transactions were not resolved and replayed in any of freezeCount="
+                                + freezeCount);
+            }
+            if (isDrained() || hasLargePendingWrites()) {
+                throttle.turnOn();
+            }
+            return logStep(new SplitStep.Unfreeze(), Phase.COPYING)
+                    .thenCompose(_ -> openCalls)
+                    .thenCompose(_ -> tryHandOver(loop.getNanos() + FREEZE_RETRY_DELAY_NANOS));
+        }
+
+        private CompletableFuture<Void> catchUp(long startNanos) {
+            progress = describeReplay();
+            long pageStartNanos = loop.getNanos();
+            return replayPage(control.getPageBytes())
+                    .thenCompose(sentBytes -> Futures.collectAll(channels.values().stream()
+                                    .map(channel -> channel.sendBatches(WorkClass.BACKGROUND, TARGET_TIMEOUT_NANOS))
+                                    .toList())
+                            .thenCompose(responses -> {
+                                control.recordRound(sentBytes, loop.getNanos() - pageStartNanos);
+                                if (!control.hasCaughtUp()) {
+                                    unreadyNanos = loop.getNanos();
+                                    return pauseReplay(pageStartNanos).thenCompose(_ -> catchUp(loop.getNanos()));
+                                }
+                                if (mayFreeze(responses, loop.getNanos() - startNanos)) {
+                                    throttle.revokeCredit();
+                                    if (!awaitsThrottledWrites()) {
+                                        return CompletableFuture.completedFuture(null);
+                                    }
+                                } else {
+                                    unreadyNanos = loop.getNanos();
+                                    throttle.resetCredit(control.getFrozenPageBytes());
+                                }
+                                return loop.delay(REPLAY_POLL_NANOS).thenCompose(_ -> catchUp(startNanos));
+                            }));
+        }
+
+        private boolean awaitsThrottledWrites() {
+            return throttle.isOn() && hasLargePendingWrites() && loop.getNanos() - unreadyNanos < DRAIN_TIMEOUT_NANOS;
+        }
+
+        private String describeReplay() {
+            if (throttle.isOn()) {
+                return "replaying recent writes, and slowing large ones until it has caught up";
+            }
+            return freezeCount == 0 ? "replaying recent writes" : "waiting for unresolved transactions";
+        }
+
+        /** A copy that only a majority has could be lost with data that every replica of the source has long had, so all replicas must keep up. */
+        private boolean mayFreeze(List<ImportResponse> responses, long waitNanos) {
+            boolean isReplicated = responses.stream().allMatch(ImportResponse::isReplicated);
+            if (!isReplicated && waitNanos > TARGET_TIMEOUT_NANOS) {
+                throw StratagraphException.retryable("a replica of a target does not keep up");
+            }
+            boolean isWarm =
+                    waitNanos > WARMING_TIMEOUT_NANOS || responses.stream().allMatch(ImportResponse::isWarm);
+            boolean hasHistory = loop.getNanos() - snapshotNanos
+                    >= term.context.options().historyWindow().toNanos() / HISTORY_WINDOW_DIVISOR;
+            return isReplicated && isWarm && hasHistory && loop.getNanos() - earliestFreezeNanos >= 0;
+        }
+
+        /** Returns whether the transactions that hold locks would leave more than a page to replay. */
+        private boolean hasLargePendingWrites() {
+            return term.locks.getAll().stream()
+                            .mapToLong(pending -> pending.prepared.getRecord().getByteCount())
+                            .sum()
+                    > control.getFrozenPageBytes();
+        }
+
+        /** The replay must outpace the writes, so it pauses only after it has gained on them, and not while it slows them. */
+        private CompletableFuture<Void> pauseReplay(long pageStartNanos) {
+            if (throttle.isOn()
+                    || replay.getRemainingCount() > pausedReplayCount - ReplayControl.MAX_FROZEN_REPLAY_COUNT) {
+                return CompletableFuture.completedFuture(null);
+            }
+            pausedReplayCount = replay.getRemainingCount();
+            return pacer.pauseAfterPage(pageStartNanos);
+        }
+
+        /** The source is frozen and has no prepared transaction, so its feed log is complete. An activation cannot be undone, so only a page accompanies it. */
+        private CompletableFuture<Void> activateTargets() {
+            int pageBytes = control.getFrozenPageBytes();
+            return replayPage(pageBytes).thenCompose(sentBytes -> {
+                if (replay.getRemainingCount() > 0 || sentBytes > pageBytes) {
+                    return sendFrozenPage();
+                }
+                ImportBatch.Activate activation = new ImportBatch.Activate(
+                        state.getPartition(),
+                        epoch,
+                        state.getLeaseTimestamp(),
+                        state.getHighestCommitTimestamp(),
+                        state.getFeedLog().getHighestVersion(),
+                        state.getFeedLog().listEpochEnds());
+                channels.values().forEach(channel -> channel.addStep(activation));
+                return sendBatches(WorkClass.COMMIT, ACTIVATION_TIMEOUT_NANOS).thenRun(() -> {});
+            });
+        }
+
+        private CompletableFuture<Void> sendFrozenPage() {
+            CompletableFuture<?> sent = sendBatches(WorkClass.COMMIT, TARGET_TIMEOUT_NANOS);
+            return waitUntil(() -> sent.isDone() || isFreezeExpired())
+                    .thenCompose(_ -> isFreezeExpired() && !(sent.isDone() && replay.getRemainingCount() == 0)
+                            ? postponeHandover(sent)
+                            : sent.thenCompose(_ -> activateTargets()));
+        }
+
+        /** Returns the size of the mutations that it has added to the channels. */
+        private CompletableFuture<Long> replayPage(int pageBytes) {
+            requireValidTransfer();
+            return replay.readPage(snapshotTimestamp, pageBytes).thenApply(commits -> {
+                requireValidTransfer();
+                commits.forEach(commit -> routeMutations(commit.version(), commit.mutations(), commit.byteCount()));
+                return commits.stream()
+                        .mapToLong(CommitReplay.Commit::byteCount)
+                        .sum();
+            });
         }
     }
 }
