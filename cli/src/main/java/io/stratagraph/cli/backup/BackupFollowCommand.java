@@ -7,7 +7,10 @@ import io.stratagraph.client.archive.ArchiveFollower;
 import io.stratagraph.client.archive.ChangeArchive;
 import io.stratagraph.client.backup.BackupDirectory;
 import io.stratagraph.client.files.Location;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.backup.ArchiveHistory;
 import io.stratagraph.protocol.backup.ArchivePage;
+import io.stratagraph.protocol.feed.FeedCursor;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -40,6 +43,7 @@ final class BackupFollowCommand implements Callable<Integer> {
                 archive,
                 cursor -> ArchivePage.BODY_CODEC.fromBytes(
                         connection.callServer(ArchivePage.OPERATION, cursor.toString())),
+                (start, end) -> fetchHistory(connection, start, end),
                 output::printProgress);
         if (stopsAtCurrent) {
             ArchiveSummary.printRange(output, archive.getStart(), follower.followUntilCurrent());
@@ -47,5 +51,18 @@ final class BackupFollowCommand implements Callable<Integer> {
             follower.followForever();
         }
         return 0;
+    }
+
+    /** A front server of release 0.4.0 lacks the operation, and its cluster has no history. */
+    private static ArchiveHistory fetchHistory(FeedConnection connection, FeedCursor start, FeedCursor end) {
+        try {
+            return ArchiveHistory.BODY_CODEC.fromBytes(
+                    connection.callServer(ArchiveHistory.OPERATION, start + " " + end));
+        } catch (StratagraphException e) {
+            if (e.getDetail().equals("unknown operation " + ArchiveHistory.OPERATION)) {
+                return ArchiveHistory.EMPTY;
+            }
+            throw e;
+        }
     }
 }

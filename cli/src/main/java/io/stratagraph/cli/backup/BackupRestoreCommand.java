@@ -5,6 +5,7 @@ import io.stratagraph.cli.options.OutputOptions;
 import io.stratagraph.client.AdminClient;
 import io.stratagraph.client.FrontServers;
 import io.stratagraph.client.archive.ArchivedState;
+import io.stratagraph.client.archive.ChangeArchive;
 import io.stratagraph.client.archive.RestorePoint;
 import io.stratagraph.client.backup.BackupDirectory;
 import io.stratagraph.client.backup.BackupManifest;
@@ -64,6 +65,9 @@ final class BackupRestoreCommand implements Callable<Integer> {
     private boolean allowDrop;
 
     @Mixin
+    private ExpiryConsent expiryConsent;
+
+    @Mixin
     private EndpointOptions endpoint;
 
     @Mixin
@@ -100,12 +104,15 @@ final class BackupRestoreCommand implements Callable<Integer> {
         Runtime.getRuntime().addShutdownHook(cleanup);
         try {
             ArchivedState state = ArchivedState.buildState(backup, point, workDirectory, output::printProgress);
-            if (state.cursor() != null) {
+            BackupManifest manifest =
+                    state.manifest().withSchema(expiryConsent.selectSchema(state, output::printProgress));
+            ChangeArchive.Position position = state.position();
+            if (position != null) {
                 output.printProgress("Restoring the state at cursor=%s. After an interruption, add --resume%s"
-                        .formatted(state.cursor(), point == null ? " --until " + state.cursor() : ""));
+                        .formatted(position.cursor(), point == null ? " --until " + position.cursor() : ""));
             }
-            restoreState(servers, state.directory(), state.manifest(), state.digest());
-            BackupSummary.print(output, "Restored", path, state.manifest(), null, startNanos);
+            restoreState(servers, state.directory(), manifest, state.digest());
+            BackupSummary.printRestore(output, path, manifest, position, startNanos);
         } finally {
             Runtime.getRuntime().removeShutdownHook(cleanup);
             PathUtils.deleteDirectory(workDirectory);
@@ -126,7 +133,9 @@ final class BackupRestoreCommand implements Callable<Integer> {
         SchemaSpec spec = schema.addCurrentFeed(manifest.schema());
         if (isResumed) {
             checkResumable(client, digest);
-            schema.apply(spec, ApplyOptions.KEEP_EXISTING, output::printProgress);
+            // An earlier attempt may have applied a rule that this one omits.
+            boolean keepsRules = !expiryConsent.hasOmittedRule(schema.show());
+            schema.apply(spec, new ApplyOptions(keepsRules, !keepsRules && allowDrop, false), output::printProgress);
         } else {
             schema.apply(spec, new ApplyOptions(false, allowDrop, false), output::printProgress);
             client.callWithRetries(RestoreBatch.BEGIN_OPERATION, digest.getBytes(StandardCharsets.UTF_8));

@@ -1,9 +1,12 @@
 package io.stratagraph.client.archive;
 
 import io.stratagraph.client.archive.ChangeArchive.Position;
+import io.stratagraph.model.Timestamps;
 import io.stratagraph.model.Version;
 import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.protocol.backup.ArchiveHistory;
 import io.stratagraph.protocol.backup.ArchivePage;
+import io.stratagraph.protocol.feed.CommitHistory;
 import io.stratagraph.protocol.feed.FeedCursor;
 import io.stratagraph.protocol.feed.FeedMerger;
 import io.stratagraph.protocol.feed.FeedRecord;
@@ -13,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -20,24 +24,32 @@ import java.util.function.Function;
 public final class ArchiveFollower {
     private static final Duration SEGMENT_PERIOD = Duration.ofSeconds(3);
     private static final Duration POLL_DELAY = Duration.ofMillis(500);
+    /** A page completes the times before the millisecond of its cursor. */
+    private static final long COMPLETION_DISTANCE = Timestamps.fromMillis(2);
+
     private static final int FULL_SEGMENT_BYTES = 16 << 20;
 
     private final ChangeArchive archive;
     private final Function<FeedCursor, ArchivePage> pageReader;
+    private final BiFunction<FeedCursor, FeedCursor, ArchiveHistory> historyReader;
     private final Consumer<String> progressListener;
 
     /** The pages of one segment. */
-    private record Pages(FeedCursor start, List<ArchivePage> pages) {
+    private record Pages(FeedCursor start, List<ArchivePage> pages, ArchiveHistory history) {
         FeedCursor getEnd() {
             return pages.getLast().changes().cursor();
         }
     }
 
-    /** {@code pageReader} returns the page after a cursor, and retries for as long as the caller wants to outlast an outage. */
+    /** {@code pageReader} returns the page after a cursor, and {@code historyReader} the history between two. Both retry for as long as the caller wants to outlast an outage. */
     public ArchiveFollower(
-            ChangeArchive archive, Function<FeedCursor, ArchivePage> pageReader, Consumer<String> progressListener) {
+            ChangeArchive archive,
+            Function<FeedCursor, ArchivePage> pageReader,
+            BiFunction<FeedCursor, FeedCursor, ArchiveHistory> historyReader,
+            Consumer<String> progressListener) {
         this.archive = archive;
         this.pageReader = pageReader;
+        this.historyReader = historyReader;
         this.progressListener = progressListener;
     }
 
@@ -46,8 +58,12 @@ public final class ArchiveFollower {
         Position end = archive.findEnd();
         ArchivePage first = pageReader.apply(end.cursor());
         archive.createHead();
-        Version current = first.changes().current().version();
-        while (end.precedesVersion(current) || end.epochMillis() < first.epochMillis()) {
+        FeedCursor current = first.changes().current();
+        ArchiveHistory history = historyReader.apply(current, current);
+        boolean hasHistory = !history.schemas().isEmpty();
+        Version target =
+                hasHistory ? Version.getLastAt(history.presentTimestamp() + COMPLETION_DISTANCE) : current.version();
+        while (end.precedesVersion(target) || (!hasHistory && end.epochMillis() < first.epochMillis())) {
             end = appendPages(end, readPages(end.cursor(), Duration.ZERO));
         }
         return end;
@@ -96,16 +112,16 @@ public final class ArchiveFollower {
         }
         Segment segment = buildSegment(end, pages);
         archive.appendSegment(segment);
-        return end.advanceBy(segment);
+        return archive.getStart().advanceBy(segment);
     }
 
     private Pages readPages(FeedCursor start, Duration period) throws InterruptedException {
         long startNanos = System.nanoTime();
-        Pages pages = new Pages(start, new ArrayList<>());
+        List<ArchivePage> pages = new ArrayList<>();
         long byteCount = 0;
-        for (FeedCursor cursor = start; ; cursor = pages.getEnd()) {
+        for (FeedCursor cursor = start; ; cursor = pages.getLast().changes().cursor()) {
             ArchivePage page = pageReader.apply(cursor);
-            pages.pages().add(page);
+            pages.add(page);
             for (FeedMerger.Transaction transaction : page.changes().transactions()) {
                 for (FeedRecord record : transaction.records()) {
                     byteCount += record.getEncodedByteCount();
@@ -114,7 +130,8 @@ public final class ArchiveFollower {
             boolean isTruncated = page.changes().isTruncated();
             Duration timeout = isTruncated ? SEGMENT_PERIOD : period;
             if (byteCount >= FULL_SEGMENT_BYTES || System.nanoTime() - startNanos >= timeout.toNanos()) {
-                return pages;
+                return new Pages(
+                        start, pages, historyReader.apply(start, page.changes().cursor()));
             }
             if (!isTruncated) {
                 Thread.sleep(POLL_DELAY);
@@ -122,12 +139,29 @@ public final class ArchiveFollower {
         }
     }
 
-    /** A restore stops before the first transaction after its time, so one transaction completes every earlier time. */
     private Segment buildSegment(Position end, Pages pages) {
         List<Segment.Transaction> transactions =
                 pages.pages().stream().flatMap(page -> page.changes().transactions().stream()).toList().parallelStream()
-                        .map(ArchiveFollower::convertTransaction)
+                        .map(transaction ->
+                                convertTransaction(transaction, pages.history().times()))
                         .toList();
+        ArchivePage last = pages.pages().getLast();
+        return new Segment(
+                archive.getBackupDigest(),
+                pages.start(),
+                pages.getEnd(),
+                computeCompleteMillis(end, pages, transactions),
+                new Segment.ObservedSchema(last.epochMillis(), last.schemaVersion(), last.schemaJson()),
+                transactions,
+                pages.history().schemas());
+    }
+
+    /** A restore stops before the first transaction after its time, so a cursor or a transaction completes every earlier time. */
+    private static long computeCompleteMillis(Position end, Pages pages, List<Segment.Transaction> transactions) {
+        long endTimestamp = pages.getEnd().version().commitTimestamp();
+        if (pages.history().times().hasTime(endTimestamp)) {
+            return pages.history().times().getEpochMillis(endTimestamp, 0) - 1;
+        }
         long completeMillis = end.epochMillis();
         for (Segment.Transaction transaction : transactions) {
             completeMillis = Math.max(completeMillis, transaction.epochMillis() - 1);
@@ -135,17 +169,10 @@ public final class ArchiveFollower {
         for (ArchivePage page : pages.pages()) {
             completeMillis = Math.max(completeMillis, page.isCurrent() ? page.epochMillis() : 0);
         }
-        ArchivePage last = pages.pages().getLast();
-        return new Segment(
-                archive.getBackupDigest(),
-                pages.start(),
-                pages.getEnd(),
-                completeMillis,
-                new Segment.ObservedSchema(last.epochMillis(), last.schemaVersion(), last.schemaJson()),
-                transactions);
+        return completeMillis;
     }
 
-    private static Segment.Transaction convertTransaction(FeedMerger.Transaction transaction) {
+    private static Segment.Transaction convertTransaction(FeedMerger.Transaction transaction, CommitHistory times) {
         List<Mutation> mutations = new ArrayList<>();
         long epochMillis = 0;
         for (FeedRecord record : transaction.records()) {
@@ -160,7 +187,7 @@ public final class ArchiveFollower {
         }
         return new Segment.Transaction(
                 transaction.version(),
-                epochMillis,
+                times.getEpochMillis(transaction.version().commitTimestamp(), epochMillis),
                 transaction.records().getFirst().schemaVersion(),
                 mutations);
     }

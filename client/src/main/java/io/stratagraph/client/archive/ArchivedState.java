@@ -5,14 +5,20 @@ import io.stratagraph.client.backup.BackupDirectory;
 import io.stratagraph.client.backup.BackupManifest;
 import io.stratagraph.client.snapshot.Checksums;
 import io.stratagraph.model.CommandException;
-import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.Version;
+import io.stratagraph.model.schema.ExpiryRule;
+import io.stratagraph.model.schema.Schema;
+import io.stratagraph.model.schema.SchemaSpec;
+import io.stratagraph.protocol.admin.SchemaChange;
 import io.stratagraph.protocol.feed.FeedCursor;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HexFormat;
-import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,17 +27,17 @@ import org.jspecify.annotations.Nullable;
  * The graph at one point of a backup and its archive, as the data files of a backup.
  *
  * @param digest identifies the graph, so that only a restore of the same one is resumed
- * @param cursor names the point; null for a backup without the change feed. For a time it is that of the last transaction, which
- *     may precede a change of the schema
+ * @param position names the point; null for a backup without the change feed. For a time, its cursor is that of the last transaction,
+ *     which may precede a change of the schema. For a given cursor, its time is that of the last transaction
  */
 public record ArchivedState(
         BackupDirectory directory,
         BackupManifest manifest,
         String digest,
-        @Nullable FeedCursor cursor) {
+        @Nullable Position position) {
     /**
-     * Checks all files that the state at {@code point} needs, or the latest state if that is null. Writes into the existing {@code
-     * workDirectory} only if the archive has segments before that point.
+     * Checks all files that the state at {@code point} needs, or the latest state if that is null. May write into the existing {@code
+     * workDirectory}.
      */
     public static ArchivedState buildState(
             BackupDirectory backup, @Nullable RestorePoint point, Path workDirectory, Consumer<String> progressListener)
@@ -50,73 +56,89 @@ public record ArchivedState(
         if (archive == null) {
             return new ArchivedState(backup, backup.verify(), backup.computeDigest(), null);
         }
-        RestorePoint target =
-                point == null ? new RestorePoint.AtCursor(archive.findEnd().cursor()) : point;
-        if (target.compareToPosition(archive.getStart()) < 0) {
+        Position end = point == null ? archive.findEnd() : null;
+        RestorePoint target = point == null
+                ? new RestorePoint.AtCursor(Objects.requireNonNull(end).cursor())
+                : point;
+        Position start = archive.getStart();
+        if (target.compareToPosition(start) < 0) {
+            checkCluster(archive, target, start);
             throw new CommandException("%s is before the snapshot of this backup, at time=%s"
-                    .formatted(target, Instant.ofEpochMilli(archive.getStart().epochMillis())));
+                    .formatted(target, Instant.ofEpochMilli(start.epochMillis())));
         }
         BackupManifest manifest = backup.verify();
-        if (target.compareToPosition(archive.getStart()) == 0) {
-            return new ArchivedState(
-                    backup,
-                    manifest,
-                    archive.getBackupDigest(),
-                    archive.getStart().cursor());
+        if (target instanceof RestorePoint.AtCursor && target.compareToPosition(start) == 0) {
+            checkCluster(archive, target, start);
+            return new ArchivedState(backup, manifest, archive.getBackupDigest(), start);
         }
         try (BackupMerger merger = new BackupMerger(
                 workDirectory, manifest.vertexCount() + manifest.edgeCount(), maxTableBytes, progressListener)) {
             merger.addBackup(backup, manifest.partitionCount());
             progressListener.accept("Reading the changes until " + target);
-            SchemaChoice schemas = new SchemaChoice(manifest.schema());
-            FeedCursor cursor = addChanges(archive, target, merger, schemas);
+            SchemaChoice schemas = new SchemaChoice(manifest.schema(), target);
+            Position last = new ChangeSelection(archive, target, schemas).readMutations(merger::addMutation);
+            checkCluster(archive, target, last);
+            Version version = last.cursor().version();
             String digest = HexFormat.of()
                     .formatHex(Checksums.createSha256()
-                            .digest((archive.getBackupDigest() + cursor.version()).getBytes(StandardCharsets.UTF_8)));
-            return new ArchivedState(
+                            .digest((archive.getBackupDigest() + version).getBytes(StandardCharsets.UTF_8)));
+            Position position = switch (target) {
+                case RestorePoint.AtTime(long epochMillis) -> new Position(last.cursor(), epochMillis);
+                case RestorePoint.AtCursor(FeedCursor cursor) ->
+                    end == null ? new Position(cursor, last.epochMillis()) : end;
+            };
+            SchemaChoice.Result schema = schemas.chooseSchema();
+            ArchivedState state = new ArchivedState(
                     merger.getOutput(),
-                    merger.writeDataFiles(cursor.version().commitTimestamp(), schemas.chooseSchema(progressListener)),
+                    merger.writeDataFiles(version.commitTimestamp(), schema.before()),
                     digest,
-                    target instanceof RestorePoint.AtCursor(FeedCursor targetCursor) ? targetCursor : cursor);
+                    position);
+            return schema.isCertain() ? state : state.retainSafeEntries(schema.after(), progressListener);
         }
     }
 
-    /** Returns the cursor after the last transaction that it has added. */
-    private static FeedCursor addChanges(
-            ChangeArchive archive, RestorePoint point, BackupMerger merger, SchemaChoice schemas) throws IOException {
-        Position position = archive.getStart();
-        FeedCursor cursor = position.cursor();
-        try (Stream<Segment> stream = archive.streamSegments()) {
-            for (Iterator<Segment> segments = stream.iterator(); point.compareToPosition(position) > 0; ) {
-                if (!segments.hasNext()) {
-                    throw new CommandException("%s is after the end of this backup's changes, at time=%s"
-                            .formatted(point, Instant.ofEpochMilli(position.epochMillis())));
-                }
-                Segment segment = segments.next();
-                Position previous = position;
-                position = position.advanceBy(segment);
-                for (Segment.Transaction transaction : segment.transactions()) {
-                    if (!previous.precedesVersion(transaction.version())) {
-                        continue;
-                    }
-                    FeedCursor next = new FeedCursor(segment.end().epoch(), transaction.version());
-                    if (point.compareToPosition(new Position(next, transaction.epochMillis())) < 0) {
-                        schemas.addObservation(segment.schema(), false);
-                        return cursor;
-                    }
-                    for (Mutation mutation : transaction.mutations()) {
-                        merger.addMutation(mutation);
-                    }
-                    schemas.addTransaction(transaction);
-                    cursor = next;
-                }
-                // The schema is of the segment's end only if the follower was current.
-                schemas.addObservation(
-                        segment.schema(),
-                        point.compareToPosition(position) >= 0
-                                && segment.schema().epochMillis() <= position.epochMillis());
-            }
+    /** A cursor of an epoch that no follower has seen is this cluster's only if it names an archived transaction, whose id is random. */
+    private static void checkCluster(ChangeArchive archive, RestorePoint point, Position last) throws IOException {
+        if (point instanceof RestorePoint.AtCursor(FeedCursor cursor)
+                && !(cursor.version().equals(last.cursor().version())
+                        && cursor.version().transactionId() != Long.MAX_VALUE)
+                && !archive.hasEpoch(cursor.epoch())) {
+            throw new CommandException(
+                    "%s is not in this backup: it is from another cluster, or from a period between two restarts that no follower saw. Pass a time, or the cursor of a transaction of this backup"
+                            .formatted(point));
         }
-        return cursor;
+    }
+
+    /** Keeps the edge orders, and the indexes that the data satisfies, of those that {@code later} has too. */
+    private ArchivedState retainSafeEntries(SchemaSpec later, Consumer<String> noticeListener) throws IOException {
+        SchemaSpec earlier = manifest.schema();
+        SchemaSpec safe = new SchemaSpec(
+                new RestoredData(directory, manifest)
+                        .retainSatisfiedIndexes(earlier.indexes().stream()
+                                .filter(later.indexes()::contains)
+                                .toList()),
+                earlier.edgeOrders().stream()
+                        .filter(later.edgeOrders()::contains)
+                        .toList());
+        List<String> omitted = Stream.of(earlier, later)
+                .flatMap(schema ->
+                        SchemaChange.between(safe.applyTo(Schema.EMPTY), schema.applyTo(Schema.EMPTY), false)
+                                .added()
+                                .stream())
+                .distinct()
+                .toList();
+        noticeListener.accept(
+                "The archive does not record the schema of the restored time. The restore has no expiry rule, and only the other entries that existed before and after it and that the data satisfies. Apply your schema file afterwards.%s"
+                        .formatted(omitted.isEmpty() ? "" : " Omitted: " + String.join("; ", omitted)));
+        return new ArchivedState(directory, manifest.withSchema(safe), digest, position);
+    }
+
+    /**
+     * Returns how many elements each expiry rule of the schema would remove at {@code nowMillis}, or at the restored time if that is later. Omits the
+     * rules that would remove none.
+     */
+    public Map<ExpiryRule, Long> countExpiredElements(long nowMillis) throws IOException {
+        return new RestoredData(directory, manifest)
+                .countExpiredElements(position == null ? nowMillis : Math.max(nowMillis, position.epochMillis()));
     }
 }

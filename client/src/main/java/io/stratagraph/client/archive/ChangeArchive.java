@@ -100,10 +100,16 @@ public final class ChangeArchive {
                 : start.advanceBy(readSegment(chain.ranges().getLast()));
     }
 
+    /** Returns whether the snapshot or a segment has a cursor of the recovery epoch {@code epoch}, which no other cluster has. */
+    boolean hasEpoch(long epoch) throws IOException {
+        return start.cursor().epoch() == epoch
+                || listRanges().stream().anyMatch(range -> range.end().epoch() == epoch);
+    }
+
     /** Checks every segment that a restore can need, and returns the end. */
     public Position verify() throws IOException {
         try (Stream<Segment> segments = streamSegments()) {
-            return segments.gather(Gatherers.fold(() -> start, Position::advanceBy))
+            return segments.gather(Gatherers.fold(() -> start, (_, segment) -> start.advanceBy(segment)))
                     .findFirst()
                     .orElseThrow();
         }

@@ -5,6 +5,7 @@ import io.stratagraph.model.Version;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.protocol.backup.ArchiveHistory.SchemaChange;
 import io.stratagraph.protocol.feed.FeedCursor;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -19,6 +20,8 @@ import java.util.zip.GZIPInputStream;
  *
  * @param backupDigest identifies the backup that the archive continues
  * @param completeMillis the latest time to which the archive can restore with this segment
+ * @param schemaHistory the schema at {@code start} and each change through {@code end}. Empty if the cluster had no commit history; all
+ *     times are then those of front servers
  */
 record Segment(
         String backupDigest,
@@ -26,9 +29,26 @@ record Segment(
         FeedCursor end,
         long completeMillis,
         ObservedSchema schema,
-        List<Transaction> transactions) {
-    private static final Codec<Segment> CODEC =
-            Codecs.forType(Segment.class).withFormatVersion("segment of changes", 1);
+        List<Transaction> transactions,
+        List<SchemaChange> schemaHistory) {
+    private static final String FORMAT_NAME = "segment of changes";
+    private static final Codec<Format1> FORMAT_1_CODEC = Codecs.forType(Format1.class);
+    private static final Codec<Segment> CODEC = Codecs.forType(Segment.class)
+            .withEarlierFormats(
+                    FORMAT_NAME, List.of(reader -> FORMAT_1_CODEC.decode(reader).toSegment()));
+
+    /** A segment without a history, which release 0.4.0 also reads. */
+    record Format1(
+            String backupDigest,
+            FeedCursor start,
+            FeedCursor end,
+            long completeMillis,
+            ObservedSchema schema,
+            List<Transaction> transactions) {
+        Segment toSegment() {
+            return new Segment(backupDigest, start, end, completeMillis, schema, transactions, List.of());
+        }
+    }
 
     /** {@code mutations} are those that {@link ElementTable#changesElement} accepts. */
     record Transaction(Version version, long epochMillis, long schemaVersion, List<Mutation> mutations) {}
@@ -36,10 +56,20 @@ record Segment(
     /** The schema when the segment was read from the cluster, which is long after its transactions if the follower lags. */
     record ObservedSchema(long epochMillis, long version, byte[] json) {}
 
+    boolean hasCommitHistory() {
+        return !schemaHistory.isEmpty();
+    }
+
     byte[] toBytes() throws IOException {
         ByteArrayOutputStream file = new ByteArrayOutputStream();
         try (OutputStream output = new GzipFileStream(file)) {
-            output.write(CODEC.toBytes(this));
+            output.write(
+                    hasCommitHistory()
+                            ? CODEC.toBytes(this)
+                            : FORMAT_1_CODEC
+                                    .withFormatVersion(FORMAT_NAME, 1)
+                                    .toBytes(new Format1(
+                                            backupDigest, start, end, completeMillis, schema, transactions)));
         }
         return file.toByteArray();
     }

@@ -17,4 +17,8 @@ public record BackupManifest(
         long edgeCount,
         SchemaSpec schema) {
     public static final int FORMAT_VERSION = 1;
+
+    public BackupManifest withSchema(SchemaSpec newSchema) {
+        return new BackupManifest(formatVersion, snapshotTimestamp, partitionCount, vertexCount, edgeCount, newSchema);
+    }
 }

@@ -4,6 +4,6 @@ package io.stratagraph.client.backup;
  * The content of a backup's {@code feed.json}. It is not part of the manifest, because release 0.3.0 refuses unknown fields there.
  *
  * @param cursor where the change feed continues the snapshot
- * @param epochMillis a wall time just after the snapshot
+ * @param epochMillis the time of the snapshot. Release 0.4.0 wrote one up to some seconds later
  */
 public record FeedStart(String cursor, long epochMillis) {}

@@ -12,6 +12,7 @@ import io.stratagraph.model.Version;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.admin.Json;
+import io.stratagraph.protocol.backup.ArchiveHistory;
 import io.stratagraph.protocol.backup.ArchivePage;
 import io.stratagraph.protocol.feed.FeedCursor;
 import io.stratagraph.protocol.feed.FeedMerger;
@@ -63,7 +64,8 @@ class ChangeArchiveTest {
 
         ArchivedState resumed = ArchivedState.buildState(
                 backup,
-                new RestorePoint.AtCursor(Objects.requireNonNull(interrupted.cursor())),
+                new RestorePoint.AtCursor(
+                        Objects.requireNonNull(interrupted.position()).cursor()),
                 workDirectory,
                 _ -> {});
 
@@ -87,7 +89,7 @@ class ChangeArchiveTest {
     }
 
     private ArchiveFollower createFollower(Function<FeedCursor, ArchivePage> pageReader) throws IOException {
-        return new ArchiveFollower(ChangeArchive.open(backup), pageReader, _ -> {});
+        return new ArchiveFollower(ChangeArchive.open(backup), pageReader, (_, _) -> ArchiveHistory.EMPTY, _ -> {});
     }
 
     /** Returns the file's line of {@code SHA256SUMS}. */
