@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -46,8 +47,8 @@ final class LoadCommand implements Callable<Integer> {
             names = "--default-cardinality",
             paramLabel = "NAME",
             description =
-                    "The cardinality of vertex columns that name none and are no arrays: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
-    private CsvOptions.Cardinality defaultCardinality = CsvOptions.Cardinality.SET;
+                    "The cardinality of vertex columns that name none and are no arrays: ${COMPLETION-CANDIDATES} (default: refuse a second value).")
+    private CsvOptions.@Nullable Cardinality defaultCardinality;
 
     @Option(
             names = "--round-numbers",
@@ -104,6 +105,7 @@ final class LoadCommand implements Callable<Integer> {
                         charset,
                         keepsEmptyStrings,
                         defaultCardinality,
+                        replacesSingleValues,
                         roundsNumbers,
                         plainCsv.toColumnNames(command.commandLine())),
                 batchRowCount,
@@ -126,7 +128,7 @@ final class LoadCommand implements Callable<Integer> {
         }
         return String.format(
                 Locale.ROOT,
-                "%nThe load made %s%,d %s multi-valued: %s. For one value in each column without [] or (set), load with --default-cardinality single --update-single.",
+                "%nThe load made %s%,d %s multi-valued: %s.",
                 summary.resendCount() > 0 ? "at least " : "",
                 summary.multiValuedPropertyCount(),
                 summary.multiValuedPropertyCount() == 1 ? "property" : "properties",

@@ -116,7 +116,8 @@ final class CsvHeader {
 
     private void addPropertyColumn(PropertyColumn column) {
         if (propertyColumns.stream()
-                .anyMatch(other -> other.key().equals(column.key()) && (other.isSingle() || column.isSingle()))) {
+                .anyMatch(other ->
+                        other.key().equals(column.key()) && !(other.isRepeatable() && column.isRepeatable()))) {
             throw invalidRequest(
                     "the header has two columns for the single-valued property \"%s\"".formatted(column.key()));
         }

@@ -1,14 +1,25 @@
 package io.stratagraph.client.load;
 
+import io.stratagraph.client.load.CsvOptions.Cardinality;
 import io.stratagraph.model.StratagraphException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** A column with the header {@code key:type(cardinality)[]}, in which everything after the key is optional. */
+/**
+ * A column with the header {@code key:type(cardinality)[]}, in which everything after the key is optional.
+ *
+ * @param cardinality null if neither the header nor an option names one. Its value is then loaded as a single one, and is never a replacement
+ */
 record PropertyColumn(
-        int position, String key, ColumnType type, boolean isSingle, boolean isArray, boolean roundsNumbers) {
+        int position,
+        String key,
+        ColumnType type,
+        @Nullable Cardinality cardinality,
+        boolean isArray,
+        boolean roundsNumbers) {
     /** Without a type, other words in parentheses belong to the key, as in {@code amount (EUR)}. */
     private static final Pattern HEADER = Pattern.compile(
             "(?is)(?<key>[^:].*?)(?:\\s*+(?<!\\\\):\\s*+(?<type>\\w++))?(?:\\s*+\\((?<cardinality>single|set|list)\\))?(?<array>\\s*+\\[])?");
@@ -50,7 +61,7 @@ record PropertyColumn(
         String cardinality = matcher.group("cardinality");
         boolean isArray = matcher.group("array") != null;
         boolean isSingle = cardinality == null
-                ? isEdgeFile || (!isArray && options.defaultCardinality() == CsvOptions.Cardinality.SINGLE)
+                ? isEdgeFile || (!isArray && options.defaultCardinality() == Cardinality.SINGLE)
                 : cardinality.equalsIgnoreCase("single");
         if (cardinality != null && !isSingle && !cardinality.equalsIgnoreCase("set")) {
             throw createHeaderError(header, "the cardinality must be single or set");
@@ -63,7 +74,31 @@ record PropertyColumn(
         }
         String key = matcher.group("key").replace("\\:", ":");
         checkKey(header, key, matcher.group("type") != null);
-        return new PropertyColumn(position, key, type, isSingle, isArray, options.roundsNumbers());
+        if (cardinality != null || isSingle || isArray || options.defaultCardinality() != null) {
+            return new PropertyColumn(
+                    position,
+                    key,
+                    type,
+                    isSingle ? Cardinality.SINGLE : Cardinality.SET,
+                    isArray,
+                    options.roundsNumbers());
+        }
+        if (options.replacesSingleValues()) {
+            throw createHeaderError(
+                    header,
+                    "with --update-single it needs a cardinality. To replace the stored values, append (single) or pass --default-cardinality single;"
+                            + " to add to them, append (set) or pass --default-cardinality set");
+        }
+        return new PropertyColumn(position, key, type, null, false, options.roundsNumbers());
+    }
+
+    /** Returns whether the header may have another column with this key. An export has one for each type of its values. */
+    boolean isRepeatable() {
+        return cardinality != Cardinality.SINGLE;
+    }
+
+    boolean isSingle() {
+        return cardinality != Cardinality.SET;
     }
 
     /** Refuses a key that more likely comes from a mistake in the header than from the name of a property. */

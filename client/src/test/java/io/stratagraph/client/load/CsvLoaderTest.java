@@ -58,7 +58,7 @@ class CsvLoaderTest {
     private final List<LoadRow> loadedRows = new ArrayList<>();
     private final List<String> notices = new ArrayList<>();
     private final StringWriter errorOutput = new StringWriter();
-    private CsvOptions options = CsvOptions.DEFAULT;
+    private CsvOptions options = new CsvOptions(UTF_8, false, Cardinality.SET, false, false, ColumnNames.NONE);
     private Consumer<LoadBatch> validator = _ -> {};
 
     @ParameterizedTest
@@ -197,7 +197,7 @@ class CsvLoaderTest {
 
     @Test
     void keepsEmptyStringsUnderAQuotedHeaderOnRequest() throws Exception {
-        options = new CsvOptions(UTF_8, true, Cardinality.SET, false, ColumnNames.NONE);
+        options = new CsvOptions(UTF_8, true, Cardinality.SET, false, false, ColumnNames.NONE);
         loadFiles("\"~id\",\"a\",\"b\"\n\"v\",\"\",\n".getBytes(UTF_8));
         assertThat(((VertexRow) loadedRows.getFirst()).properties()).containsExactly(createSet("a", ""));
     }
@@ -383,11 +383,19 @@ class CsvLoaderTest {
 
     @Test
     void appliesTheDefaultCardinalityAndRoundsOnRequest() throws Exception {
-        options = new CsvOptions(UTF_8, false, Cardinality.SINGLE, true, ColumnNames.NONE);
+        options = new CsvOptions(UTF_8, false, Cardinality.SINGLE, false, true, ColumnNames.NONE);
         loadFiles("~id,a:Float,b[],c(set)\nv,16777217,x;y,z\n".getBytes(UTF_8));
         assertThat(((VertexRow) loadedRows.getFirst()).properties())
                 .containsExactly(
                         new Property("a", List.of(16_777_216f), true), createSet("b", "x", "y"), createSet("c", "z"));
+    }
+
+    @Test
+    void addsToASetOnlyInAColumnThatAsksForOne() throws Exception {
+        options = CsvOptions.DEFAULT;
+        loadFiles("~id,a:Int,a:String,b[],c(set)\nv,1,,x,z\n".getBytes(UTF_8));
+        assertThat(((VertexRow) loadedRows.getFirst()).properties())
+                .containsExactly(new Property("a", List.of(1), true), createSet("b", "x"), createSet("c", "z"));
     }
 
     @Test
@@ -651,7 +659,8 @@ class CsvLoaderTest {
     }
 
     private void useColumnNames(Map<String, String> names) {
-        options = new CsvOptions(UTF_8, false, Cardinality.SET, false, new ColumnNames(new TreeMap<>(names), "person"));
+        options = new CsvOptions(
+                UTF_8, false, Cardinality.SET, false, false, new ColumnNames(new TreeMap<>(names), "person"));
     }
 
     @Test

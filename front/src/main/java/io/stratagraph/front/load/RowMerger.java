@@ -108,12 +108,22 @@ record RowMerger(boolean replacesSingleValues) {
             property.values().forEach(set::addIfAbsent);
             return set.values();
         }
+        if (!replacesSingleValues && currentValues.size() > 1) {
+            // The row may have been loaded before another write added a value.
+            ValueSet set = sets.computeIfAbsent(property.key(), _ -> ValueSet.copyOf(currentValues));
+            if (property.values().stream().allMatch(value -> set.valueKeys().contains(createValueKey(value)))) {
+                return currentValues;
+            }
+        }
         sets.remove(property.key());
         List<PropertyValue> values = currentValues;
         for (Object value : property.values()) {
             if (values.size() != 1 || !keepsSingleValue(values.getFirst().value(), value)) {
-                if (!values.isEmpty()) {
-                    requireReplacementAllowed(property.key(), id);
+                if (!values.isEmpty() && !replacesSingleValues) {
+                    throw StratagraphException.constraintViolation(
+                            ("The property=%s of id=%s already has another value. To replace it, pass --default-cardinality single --update-single;"
+                                            + " to keep both, give the column the cardinality (set) or pass --default-cardinality set")
+                                    .formatted(property.key(), id));
                 }
                 values = List.of(PropertyValue.of(value));
             }

@@ -113,4 +113,15 @@ class RowMergerTest {
     private static EdgeRecord createEdge(String target, Map<String, Object> properties) {
         return new EdgeRecord(new EdgeKey(ID, "knows", ElementId.of(target), ElementId.of("e"), true), properties);
     }
+
+    @Test
+    void keepsSeveralStoredValuesThatIncludeTheSingleOne() {
+        VertexRecord vertex = STRICT.mergeVertex(null, createRow(false, 1, 2));
+
+        assertThat(STRICT.mergeVertex(vertex, createRow(true, 2))).isEqualTo(vertex);
+        assertThatThrownBy(() -> STRICT.mergeVertex(vertex, createRow(true, 3)))
+                .hasMessageContainingAll("--update-single", "(set)");
+        assertThat(REPLACING.mergeVertex(vertex, createRow(true, 2)).getValues("x"))
+                .containsExactly(PropertyValue.of(2));
+    }
 }

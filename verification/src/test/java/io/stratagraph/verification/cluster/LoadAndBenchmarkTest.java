@@ -186,9 +186,15 @@ class LoadAndBenchmarkTest {
         assertThat(cluster.runCommand("load", "--default-cardinality=single", file)
                         .errorOutput())
                 .contains("status.csv:2: ", "already has another value");
+        assertThat(cluster.runCommand("load", file).errorOutput())
+                .contains("status.csv:2: ", "--update-single", "--default-cardinality set")
+                .doesNotContain("status.csv:3: ");
+        assertThat(cluster.runCommand("load", "--update-single", file).errorOutput())
+                .contains("it needs a cardinality");
         assertThat(g.V("card1").values("status").toList()).containsExactly("blocked");
 
-        assertThat(cluster.runSuccessfully("load", file)).contains("1 property multi-valued: {status=1}");
+        assertThat(cluster.runSuccessfully("load", "--default-cardinality=set", file))
+                .contains("1 property multi-valued: {status=1}");
         assertThat(Json.MAPPER
                         .readTree(cluster.runSuccessfully("load", "--json", file))
                         .get("multi_valued_property_count")
@@ -216,7 +222,7 @@ class LoadAndBenchmarkTest {
 
     @Test
     void concurrentBatchesMergeIntoOneVertex() throws IOException {
-        StringBuilder text = new StringBuilder("~id,number:Int\n");
+        StringBuilder text = new StringBuilder("~id,number:Int(set)\n");
         for (int number = 0; number < 20; number++) {
             text.append("shared,").append(number).append('\n');
         }
