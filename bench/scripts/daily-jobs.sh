@@ -113,7 +113,7 @@ apply_expiry_rule() {
   run_client schema show >"$directory/schema.yaml"
   # The rule's cutoff advances with the clock, so it starts a day before the time that the checks accept.
   echo "expiry: [{element: edge, label: paid, property: created_at, after: $(($(date +%s) - expired_before_seconds + 86400))s}]" >"$directory/expiry.yaml"
-  run_client schema apply --keep-existing "$directory/expiry.yaml" >>"$directory/jobs.log" 2>&1
+  run_client schema apply --keep-existing --allow-drop "$directory/expiry.yaml" >>"$directory/jobs.log" 2>&1
 }
 
 observe_expiry() {

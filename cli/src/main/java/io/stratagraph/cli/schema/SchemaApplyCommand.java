@@ -30,8 +30,8 @@ final class SchemaApplyCommand implements Runnable {
     @Option(
             names = "--allow-drop",
             description =
-                    "Allow dropping indexes, edge orders, expiry rules and the uniqueness of an index, and shortening an"
-                            + " expiry rule or changing its property.")
+                    "Allow dropping indexes, edge orders, expiry rules and the uniqueness of an index, shortening an"
+                            + " expiry rule or changing its property, and adding one that removes stored elements.")
     private boolean allowDrop;
 
     @Option(names = "--dry-run", description = "Print the change without making it.")

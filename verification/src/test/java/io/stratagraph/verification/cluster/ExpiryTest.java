@@ -102,6 +102,42 @@ class ExpiryTest {
     }
 
     @Test
+    void needsConsentForANewRuleThatWouldRemoveAStoredElement() throws Exception {
+        runQuery("""
+                g.addV('visit').property(id, 'visit').property('at', %1$dL).as('visit').
+                addE('revisit').to('visit').property('at', %1$dL)""".formatted(System.currentTimeMillis() - Duration.ofDays(2).toMillis()));
+        SchemaClient client = new SchemaClient(new AdminClient(cluster.getEndpoint(0)));
+        List<SchemaReport.Expiry> expectedRules = client.show().expiry();
+        String rules = """
+                expiry:
+                  - {element: vertex, label: visit, property: at, after: %s}
+                  - {element: edge, label: revisit, property: at, after: %s}""";
+        SchemaSpec removesVertex = SchemaFile.parse(rules.formatted("1d", "3d"), "test");
+        SchemaSpec removesEdge = SchemaFile.parse(rules.formatted("3d", "1d"), "test");
+        try {
+            assertThatThrownBy(() -> client.apply(removesVertex, ApplyOptions.KEEP_EXISTING, _ -> {}))
+                    .hasMessageContainingAll("vertex expiry visit.at after 1d would remove", "--allow-drop")
+                    .hasMessageNotContaining("revisit");
+            assertThatThrownBy(() -> client.apply(removesEdge, new ApplyOptions(false, false, false), _ -> {}))
+                    .hasMessageContainingAll("edge expiry revisit.at after 1d would remove", "edge order paid.at");
+            assertThat(client.apply(removesEdge, new ApplyOptions(true, false, true), _ -> {})
+                            .needsAllowDrop())
+                    .isTrue();
+            assertThat(client.show().expiry()).isEqualTo(expectedRules);
+
+            assertThat(client.apply(
+                                    SchemaFile.parse(rules.formatted("3d", "3d"), "test"),
+                                    ApplyOptions.KEEP_EXISTING,
+                                    _ -> {})
+                            .added())
+                    .hasSize(2);
+        } finally {
+            runQuery("g.V('visit').drop()");
+            cluster.applySchema(SCHEMA);
+        }
+    }
+
+    @Test
     void restartWithOutdatedFileKeepsExpiryRules() {
         SchemaClient client = new SchemaClient(new AdminClient(cluster.getEndpoint(0)));
         List<SchemaReport.Expiry> expectedRules = client.show().expiry();

@@ -9,20 +9,23 @@ import io.stratagraph.protocol.admin.ApplyOptions;
 import io.stratagraph.protocol.admin.SchemaChange;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.feed.FeedMerger;
+import io.stratagraph.runtime.Rpc;
 import io.stratagraph.transaction.TransactionManager;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** Applies an operator's schema file after checking its new indexes against the stored graph, and its change feed against the erasure period. */
+/** Applies an operator's schema file after checking its new indexes and expiry rules against the stored graph, and its change feed against the erasure period. */
 final class SchemaApplier {
     private static final long CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+    private final Rpc rpc;
     private final ClusterView view;
     private final SchemaStore schemas;
     private final TransactionManager transactions;
 
-    SchemaApplier(ClusterView view, SchemaStore schemas, TransactionManager transactions) {
+    SchemaApplier(Rpc rpc, ClusterView view, SchemaStore schemas, TransactionManager transactions) {
+        this.rpc = rpc;
         this.view = view;
         this.schemas = schemas;
         this.transactions = transactions;
@@ -40,8 +43,46 @@ final class SchemaApplier {
                     return IndexLabelCheck.checkLabels(transaction.getReader(), newIndexes);
                 })
                 .thenCompose(_ -> checkRetention(spec))
-                .thenCompose(_ -> schemas.apply(spec, options, cancellationCheck))
+                .thenCompose(_ -> describeRemovingRules(spec, options, cancellationCheck))
+                .thenCompose(findings -> findings.isEmpty()
+                        ? schemas.apply(spec, options, cancellationCheck)
+                        : requireConsent(spec, options, findings))
                 .thenCompose(change -> waitForFeed().thenApply(_ -> change));
+    }
+
+    /** Searches for the rules of a new scope. {@link DropGuard} covers any other, whatever it would remove. */
+    private CompletableFuture<List<String>> describeRemovingRules(
+            SchemaSpec spec, ApplyOptions options, Runnable cancellationCheck) {
+        if (spec.expiryRules().isEmpty() || (options.allowDrop() && !options.dryRun())) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        return schemas.read()
+                .thenCompose(schema -> ExpiredElementSearch.describeRemovingRules(
+                        rpc,
+                        view,
+                        transactions,
+                        spec.expiryRules().stream()
+                                .filter(rule -> schema.expiryRules().stream().noneMatch(rule::hasSameScope))
+                                .toList(),
+                        cancellationCheck));
+    }
+
+    /** Changes nothing. The refusal also lists the drops, since the same option would allow them. */
+    private CompletableFuture<SchemaChange> requireConsent(
+            SchemaSpec spec, ApplyOptions options, List<String> findings) {
+        return schemas.apply(spec, new ApplyOptions(options.keepExisting(), options.allowDrop(), /* dryRun= */ true))
+                .thenApply(change -> {
+                    if (options.dryRun()) {
+                        return new SchemaChange(change.added(), change.dropped(), /* needsAllowDrop= */ true);
+                    }
+                    throw StratagraphException.invalidRequest(
+                            "Nothing was changed, because:\n  %s\nCheck each rule's `after`, in which m means minutes. To remove the elements, run `schema apply` with --allow-drop%s"
+                                    .formatted(
+                                            String.join("\n  ", findings),
+                                            change.needsAllowDrop()
+                                                    ? ". That also drops:\n  " + String.join("\n  ", change.dropped())
+                                                    : ""));
+                });
     }
 
     private CompletableFuture<Void> checkRetention(SchemaSpec spec) {

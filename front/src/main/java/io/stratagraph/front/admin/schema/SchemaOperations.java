@@ -20,7 +20,7 @@ public final class SchemaOperations {
 
     public static List<AdminOperation> create(NodeRuntime runtime, ClusterView view, TransactionManager transactions) {
         SchemaStore schemas = new SchemaStore(view);
-        SchemaApplier applier = new SchemaApplier(view, schemas, transactions);
+        SchemaApplier applier = new SchemaApplier(runtime.getRpc(), view, schemas, transactions);
         IndexNotices notices = new IndexNotices(view, transactions);
         IndexActivator activator = new IndexActivator(runtime, view, transactions);
         return List.of(
