@@ -26,11 +26,18 @@ class DrainingTest {
                 WebSocketProbe javaScript = new WebSocketProbe(cluster.getEndpoint(0), "Node.js/22");
                 WebSocketProbe idle = new WebSocketProbe(cluster.getEndpoint(0), "Node.js/22");
                 ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            cluster.applySchema("change_feed: {retention: 1h}");
             HttpProbe http = HttpProbe.of(cluster.getEndpoint(0));
             assertThat(postScript(http, "g.tx().begin(); g.addV().iterate(); g.tx().commit()"))
                     .isEqualTo(200);
             assertThat(postScript(http, "g.tx().begin(); g.addV()")).isEqualTo(200);
             assertThat(javaScript.submit("socket", "g.tx().begin(); g.addV()")).isEqualTo(WebSocketProbe.OK);
+
+            HttpProbe feedReader = HttpProbe.of(cluster.getEndpoint(0));
+            // Opens the connection, which the next request uses even if the port has closed.
+            assertThat(feedReader.get("/changes").statusCode()).isEqualTo(200);
+            Future<Integer> feedStatus = threads.submit(
+                    () -> feedReader.get("/changes?labels=absent&wait=10").statusCode());
 
             Future<?> stopped = threads.submit(() -> {
                 cluster.getCluster().stopNode("front1");
@@ -46,6 +53,7 @@ class DrainingTest {
             Thread.sleep(100);
             assertThat(javaScript.closeSession("socket")).isEqualTo(WebSocketProbe.OK);
             stopped.get();
+            assertThat(feedStatus.get()).isIn(200, 503);
         }
     }
 

@@ -46,7 +46,9 @@ import io.stratagraph.transaction.ForeignVertexException;
 import io.stratagraph.transaction.TransactionManager;
 import io.stratagraph.transaction.read.ReadLoad;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -80,6 +82,9 @@ public final class RequestDispatcher {
     private final PlanCache plans = new PlanCache();
     private final RequestTemplates templates;
     private final AdmissionControl admission = new AdmissionControl();
+
+    /** The operator commands in progress that only read, such as a waiting request for changes. */
+    private final Set<RequestContext> readOperations = new LinkedHashSet<>();
 
     /** The connection that had the most requests in progress when it last sent one. */
     private @Nullable RequestSource busiestSource;
@@ -176,6 +181,7 @@ public final class RequestDispatcher {
     public void cancelRequests() {
         requests.listRequests()
                 .forEach(request -> request.getContext().cancel(StratagraphException.retryable(STOPPING_DETAIL)));
+        List.copyOf(readOperations).forEach(context -> context.cancel(StratagraphException.retryable(STOPPING_DETAIL)));
     }
 
     /** Returns whether the lane is slow for lack of processor time. Thread-safe. */
@@ -193,11 +199,15 @@ public final class RequestDispatcher {
                 memory, WorkClass.BACKGROUND, loop.getNanos() + AdminOperation.TRANSACTION_TIMEOUT.toNanos());
         context.setUserName(userName);
         contextListener.accept(context);
+        if (operation.requiredRole() == Role.READ) {
+            readOperations.add(context);
+        }
         return Futures.callSafely(() -> {
                     context.reserveMemory(MemoryCharges.computeRequestCharge(memory, body.length));
                     return operation.handler().apply(body, context);
                 })
                 .whenComplete((_, _) -> {
+                    readOperations.remove(context);
                     contextListener.accept(null);
                     context.close();
                 });
