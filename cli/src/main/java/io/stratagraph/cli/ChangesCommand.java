@@ -2,14 +2,18 @@ package io.stratagraph.cli;
 
 import io.stratagraph.cli.options.EndpointOptions;
 import io.stratagraph.cli.options.FeedConnection;
+import io.stratagraph.cli.options.JobOptions;
 import io.stratagraph.cli.options.OutputOptions;
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.feed.ChangesResponse;
 import io.stratagraph.protocol.feed.FeedCursor;
 import java.io.PrintWriter;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,6 +32,7 @@ final class ChangesCommand {
     static final class Tail implements Callable<Integer> {
         private static final int PAGE_LIMIT = 20_000;
         private static final int WAIT_SECONDS = 1;
+        private static final int LABEL_SEARCH_MILLIS = 2_000;
 
         @Option(
                 names = "--from",
@@ -64,11 +69,14 @@ final class ChangesCommand {
             if (cursor != null && since != null) {
                 throw new ParameterException(command.commandLine(), "--from and --since exclude each other");
             }
+            List<String> selectedLabels = JobOptions.parseLabels(
+                    command.commandLine(), "--labels", Stream.ofNullable(labels).toList());
             FeedConnection servers = new FeedConnection(endpoint, output, stopsAtCurrent);
             PrintWriter out = command.commandLine().getOut();
             boolean startsAtPresent = cursor == null && since == null;
             ChangesResponse page = fetchPage(servers, 0);
             FeedCursor end = page.current();
+            selectedLabels.forEach(label -> reportUnknownLabel(servers, label));
             if (startsAtPresent && !stopsAtCurrent) {
                 output.printProgress("Following the changes from the present");
             }
@@ -91,6 +99,22 @@ final class ChangesCommand {
                     output.printProgress("Current at cursor=" + cursor);
                     return 0;
                 }
+            }
+        }
+
+        /** The label's first element may be yet to come, or its last one removed, so this is no error. */
+        private void reportUnknownLabel(FeedConnection servers, String label) {
+            String literal = "'" + label.replace("\\", "\\\\").replace("'", "\\'") + "'";
+            try {
+                if (Stream.of("V", "E")
+                        .map(source -> "g.with('evaluationTimeout', %d).%s().hasLabel(%s).limit(1).label()"
+                                .formatted(LABEL_SEARCH_MILLIS, source, literal))
+                        .allMatch(script -> servers.runQuery(script).isEmpty())) {
+                    output.printProgress("No vertex or edge has label=%s now; is it mistyped?".formatted(label));
+                }
+            } catch (StratagraphException e) {
+                output.printProgress(
+                        "Could not confirm that a vertex or an edge has label=%s: %s".formatted(label, e.getDetail()));
             }
         }
 

@@ -7,7 +7,9 @@ import io.stratagraph.client.components.ComponentPrinter;
 import io.stratagraph.client.components.ComponentWriter;
 import io.stratagraph.client.components.Components;
 import io.stratagraph.client.snapshot.ClusterSnapshot;
+import io.stratagraph.client.snapshot.LabelSearch;
 import io.stratagraph.model.CommandException;
+import io.stratagraph.protocol.backup.BackupMethods.ElementKind;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
@@ -30,10 +32,9 @@ final class ComponentsCommand implements Callable<Integer> {
     @Option(
             names = "--edge-labels",
             required = true,
-            split = ",",
-            paramLabel = "LABEL",
+            paramLabel = "A,B",
             description = "The edges that connect vertices, in either direction.")
-    private List<String> edgeLabels;
+    private List<String> edgeLabelLists;
 
     @Option(
             names = "--max-degree",
@@ -66,17 +67,25 @@ final class ComponentsCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         checkOptions();
+        List<String> edgeLabels = job.parseLabels("--edge-labels", edgeLabelLists);
         ClusterSnapshot.Connection connection = job.openConnection(output);
         Components components;
+        List<String> unknownLabels;
         try (ClusterSnapshot snapshot = ClusterSnapshot.pinSnapshot(connection)) {
+            unknownLabels = LabelSearch.findUnknownLabels(snapshot, ElementKind.EDGES, edgeLabels);
+            if (propertyKey != null && !unknownLabels.isEmpty()) {
+                throw new CommandException(
+                        "Nothing was changed, because no edge has one of labels=%s. Correct or omit them"
+                                .formatted(unknownLabels));
+            }
             components = ComponentFinder.findComponents(
                     snapshot,
                     new ComponentFinder.Options(edgeLabels, maxDegree, minSize, propertyKey),
                     output::printProgress);
         }
         Components.Summary summary = components.getSummary();
-        output.printProgress(
-                summary.edgeCount() == 0 ? "No edge has one of the labels " + edgeLabels : formatSummary(summary));
+        output.printProgress(formatSummary(summary));
+        unknownLabels.forEach(label -> output.printProgress("No edge has label=%s; is it mistyped?".formatted(label)));
         printComponents(components);
         if (propertyKey != null) {
             int removedCount = new ComponentWriter(components, propertyKey).writeProperty(connection);
@@ -95,7 +104,6 @@ final class ComponentsCommand implements Callable<Integer> {
             throw new ParameterException(
                     command.commandLine(), "--max-degree must be at least 0, and --min-size at least 1");
         }
-        job.checkLabels("--edge-labels");
         if (propertyKey != null && (propertyKey.isEmpty() || propertyKey.startsWith("~"))) {
             throw new ParameterException(command.commandLine(), "--write-property must not be empty or start with ~");
         }

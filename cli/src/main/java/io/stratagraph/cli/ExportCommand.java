@@ -4,7 +4,9 @@ import io.stratagraph.cli.options.JobOptions;
 import io.stratagraph.cli.options.OutputOptions;
 import io.stratagraph.client.export.GraphExporter;
 import io.stratagraph.client.files.Location;
+import io.stratagraph.client.snapshot.LabelSearch;
 import io.stratagraph.client.snapshot.ResumableOutput;
+import io.stratagraph.protocol.backup.BackupMethods.ElementKind;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,17 +27,12 @@ final class ExportCommand implements Callable<Integer> {
 
     @Option(
             names = "--vertex-labels",
-            split = ",",
-            paramLabel = "LABEL",
+            paramLabel = "A,B",
             description = "Write only these vertices, and the edges between them (default: all).")
-    private List<String> vertexLabels = new ArrayList<>();
+    private List<String> vertexLabelLists = new ArrayList<>();
 
-    @Option(
-            names = "--edge-labels",
-            split = ",",
-            paramLabel = "LABEL",
-            description = "Write only these edges (default: all).")
-    private List<String> edgeLabels = new ArrayList<>();
+    @Option(names = "--edge-labels", paramLabel = "A,B", description = "Write only these edges (default: all).")
+    private List<String> edgeLabelLists = new ArrayList<>();
 
     @Option(names = "--resume", description = "Continue the interrupted export in URL, at its snapshot.")
     private boolean resumes;
@@ -50,8 +47,9 @@ final class ExportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        job.checkLabels("--vertex-labels");
-        job.checkLabels("--edge-labels");
+        List<String> vertexLabels = job.parseLabels("--vertex-labels", vertexLabelLists);
+        List<String> edgeLabels = job.parseLabels("--edge-labels", edgeLabelLists);
+        List<String> notices = new ArrayList<>();
         long startNanos = System.nanoTime();
         GraphExporter.Summary summary = new ResumableOutput(directory)
                 .runJob(
@@ -60,8 +58,13 @@ final class ExportCommand implements Callable<Integer> {
                         resumes,
                         (snapshot, files) -> {
                             cursor = snapshot.findFeedCursor();
+                            LabelSearch.findUnknownLabels(snapshot, ElementKind.VERTICES, vertexLabels)
+                                    .forEach(label -> notices.add("No vertex has label=" + label));
+                            LabelSearch.findUnknownLabels(snapshot, ElementKind.EDGES, edgeLabels)
+                                    .forEach(label -> notices.add("No edge has label=" + label));
                             return new GraphExporter(vertexLabels, edgeLabels).writeFiles(snapshot, files);
                         });
+        notices.forEach(notice -> output.printProgress(notice + "; is it mistyped?"));
         output.printSnapshotResult(
                 summary,
                 String.format(

@@ -1,5 +1,6 @@
 package io.stratagraph.cli.options;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.stratagraph.client.FrontServers;
 import io.stratagraph.client.Retries;
 import java.nio.charset.StandardCharsets;
@@ -28,6 +29,11 @@ public final class FeedConnection {
     public byte[] callServer(String operation, String body) {
         return callWithRetries(() ->
                 servers.callServer(0, server -> server.call(operation, body.getBytes(StandardCharsets.UTF_8))));
+    }
+
+    /** Sends {@code script} once. */
+    public JsonNode runQuery(String script) {
+        return servers.callServer(0, server -> server.runQuery(script));
     }
 
     private <R> R callWithRetries(Supplier<R> attempt) {

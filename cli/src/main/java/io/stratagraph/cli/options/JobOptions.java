@@ -1,6 +1,8 @@
 package io.stratagraph.cli.options;
 
 import io.stratagraph.client.snapshot.ClusterSnapshot;
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.protocol.admin.LabelList;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
@@ -38,14 +40,18 @@ public final class JobOptions {
         return new ClusterSnapshot.Connection(endpoint.discoverServers(output), parallelism, output::printProgress);
     }
 
-    /** Refuses an empty label in the option {@code optionName}, and an empty list, which would stand for all labels. */
-    public void checkLabels(String optionName) {
-        CommandLine.Model.OptionSpec option =
-                command.commandLine().getParseResult().matchedOption(optionName);
-        if (option != null
-                && (option.<List<String>>getValue().isEmpty()
-                        || option.<List<String>>getValue().contains(""))) {
-            throw new CommandLine.ParameterException(command.commandLine(), optionName + " has an empty label");
+    /** Returns the labels of all {@code lists} of the option {@code optionName}. */
+    public static List<String> parseLabels(CommandLine commandLine, String optionName, List<String> lists) {
+        try {
+            return lists.stream()
+                    .flatMap(list -> LabelList.parseLabels(optionName, list).stream())
+                    .toList();
+        } catch (StratagraphException e) {
+            throw new CommandLine.ParameterException(commandLine, e.getDetail(), e);
         }
+    }
+
+    public List<String> parseLabels(String optionName, List<String> lists) {
+        return parseLabels(command.commandLine(), optionName, lists);
     }
 }

@@ -2,6 +2,9 @@ package io.stratagraph.front.feed;
 
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.UnicodeText;
+import io.stratagraph.protocol.admin.LabelList;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
@@ -31,7 +34,9 @@ record ChangesQuery(@Nullable String cursor, @Nullable Instant since, Set<String
     static ChangesQuery parse(String queryString) {
         Map<String, List<String>> parameters;
         try {
-            parameters = new QueryStringDecoder(queryString, false).parameters();
+            // Netty replaces malformed UTF-8, so each character stands for one byte until findValue.
+            String bytes = new String(queryString.getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1);
+            parameters = new QueryStringDecoder(bytes, StandardCharsets.ISO_8859_1, false).parameters();
         } catch (IllegalArgumentException e) {
             throw StratagraphException.invalidRequest("The parameters are not URL-encoded: " + e.getMessage());
         }
@@ -46,14 +51,18 @@ record ChangesQuery(@Nullable String cursor, @Nullable Instant since, Set<String
         return new ChangesQuery(
                 findValue(parameters, "cursor"),
                 since == null ? null : parseTime(since),
-                labels == null ? Set.of() : parseLabels(labels),
+                labels == null ? Set.of() : Set.copyOf(LabelList.parseLabels("labels", labels)),
                 parseNumber(parameters, "limit", DEFAULT_LIMIT, 1, MAX_LIMIT),
                 parseNumber(parameters, "wait", 0, 0, MAX_WAIT_SECONDS));
     }
 
     private static @Nullable String findValue(Map<String, List<String>> parameters, String name) {
         List<String> values = parameters.get(name);
-        return values == null ? null : values.getFirst();
+        if (values == null) {
+            return null;
+        }
+        byte[] bytes = values.getFirst().getBytes(StandardCharsets.ISO_8859_1);
+        return UnicodeText.decodeUtf8(bytes, 0, bytes.length);
     }
 
     private static Instant parseTime(String text) {
@@ -68,14 +77,6 @@ record ChangesQuery(@Nullable String cursor, @Nullable Instant since, Set<String
         }
         throw StratagraphException.invalidRequest(
                 "since='%.60s' is not an ISO 8601 time with an offset, such as 2027-01-10T02:10:00Z".formatted(text));
-    }
-
-    private static Set<String> parseLabels(String text) {
-        Set<String> labels = Set.copyOf(List.of(text.split(",", -1)));
-        if (labels.contains("")) {
-            throw StratagraphException.invalidRequest("labels='%.60s' has an empty label".formatted(text));
-        }
-        return labels;
     }
 
     private static int parseNumber(

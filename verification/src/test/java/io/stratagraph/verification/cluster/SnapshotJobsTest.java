@@ -150,6 +150,14 @@ class SnapshotJobsTest {
                     .isNotNull();
         }
         assertThat(writeComponents(4)).isNotEmpty().hasSizeLessThan(firstRun.size());
+
+        long memberCount = g.V().has("ring").count().next();
+        for (String labels : List.of("uses_card, uses_device", "uses_card,uses_devcie")) {
+            var result = cluster.runCommand("components", "--edge-labels=" + labels, "--write-property=ring");
+            assertThat(result.exitStatus()).isNotZero();
+            assertThat(result.errorOutput()).contains("uses_dev");
+        }
+        assertThat(g.V().has("ring").count().next()).isEqualTo(memberCount);
     }
 
     @Test
@@ -243,6 +251,21 @@ class SnapshotJobsTest {
                     .as("The loaded graph equals the snapshot")
                     .isTrue();
         }
+    }
+
+    @Test
+    @Order(1)
+    void exportNamesEachLabelThatNoElementHas(@TempDir Path export) {
+        assertThat(cluster.runCommand(
+                                "export",
+                                export.toString(),
+                                "--vertex-labels=card,crad",
+                                "--edge-labels=piad,uses_card")
+                        .errorOutput()
+                        .lines()
+                        .filter(line -> line.startsWith("No ")))
+                .containsExactly(
+                        "No vertex has label=crad; is it mistyped?", "No edge has label=piad; is it mistyped?");
     }
 
     private static ClusterSnapshot.Connection openConnection() {

@@ -96,6 +96,18 @@ class ChangeFeedTest {
     }
 
     @Test
+    void selectsALabelWithACommaAndNamesAnUnknownOne() throws Exception {
+        String cursor = fetchCurrentCursor();
+        first.query("g.addV(\"o'brien, müller \").property(id, 'escaped')");
+
+        var result = cluster.runCommand(
+                "changes", "tail", "--until-current", "--from=" + cursor, "--labels=o'brien\\, müller\\ ,crad");
+
+        assertThat(result.output()).contains("\"escaped\"");
+        assertThat(result.errorOutput()).contains("label=crad").doesNotContain("brien");
+    }
+
+    @Test
     void startsAtATime() throws Exception {
         first.query("g.addV('timed').property(id, 'early')");
         Thread.sleep(5);
@@ -167,6 +179,8 @@ class ChangeFeedTest {
                 "limit=x",
                 "wait=11",
                 "labels=a,",
+                "labels=a,%20b",
+                "labels=m%FCller",
                 "since=2027-01-10",
                 "cursor=0000000900000001000000000000000a0000000000000000"
             })
