@@ -87,7 +87,14 @@ public final class GraphStore implements AutoCloseable {
     /** As of the last write-back; see {@link LabelWriter}. */
     private byte[] firstUncountedKey;
 
-    private final boolean wasOpenedEmpty;
+    /** The calls of {@link #recountLabels} that await the next write-back, and those that await the current one. */
+    private @Nullable CompletableFuture<Void> requestedRecount;
+
+    private @Nullable CompletableFuture<Void> capturedRecount;
+
+    /** Until a recount; such a store has nothing to count. */
+    private boolean wasOpenedEmpty;
+
     private Schema currentSchema = Schema.EMPTY;
     private boolean derivesIntents = true;
     private boolean isDiscarded;
@@ -510,16 +517,23 @@ public final class GraphStore implements AutoCloseable {
 
     /** Returns every change since the last {@link #markWritten}, without copying. */
     public DirtyState captureDirtyState() {
+        capturedRecount = requestedRecount;
+        requestedRecount = null;
         return store.captureDirtyState(
                 new StoredEntry(metadata.getHeaderKey(), StoredMetadata.encodeHeader(store.getMaxTimestamp())),
                 new LookupKeyWriter(engine.getStateStore(), layout, new EdgeFormat(layout, names.getReadOnlyCopy())),
-                new LabelWriter(engine.getStateStore(), layout, firstUncountedKey));
+                new LabelWriter(engine.getStateStore(), layout, firstUncountedKey, capturedRecount != null));
     }
 
     /** Records that the state store holds {@code state}, and drops the oldest history beyond this replica's budget. */
     public void markWritten(DirtyState state) {
         store.markWritten(state);
         firstUncountedKey = state.getFirstUncountedKey();
+        if (capturedRecount != null) {
+            wasOpenedEmpty = false;
+            Futures.forward(engine.getStateStore().flush(), capturedRecount);
+            capturedRecount = null;
+        }
         store.limitHistory(engine.getHistoryBytesPerStore());
     }
 
@@ -551,7 +565,18 @@ public final class GraphStore implements AutoCloseable {
 
     /** Returns 100 once the data of release 0.1.0 has its label keys and counts. Each write-back advances it. */
     public int getCountedPercent() {
+        if (requestedRecount != null && !isDiscarded) {
+            return 0;
+        }
         return isDiscarded || wasOpenedEmpty ? 100 : LabelWriter.getCountedPercent(layout, firstUncountedKey);
+    }
+
+    /** Makes the next write-back discard the label keys and counts, which later ones derive again. Completes when that is durable. */
+    public CompletableFuture<Void> recountLabels() {
+        if (requestedRecount == null) {
+            requestedRecount = new CompletableFuture<>();
+        }
+        return requestedRecount.copy();
     }
 
     /** Reads the counts as of the last write-back. Fails as {@code RETRYABLE} while {@link #getCountedPercent} is below 100. */

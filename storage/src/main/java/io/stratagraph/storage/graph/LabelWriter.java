@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class LabelWriter {
     static final byte[] ANY_LABEL = new byte[0];
 
+    static final List<KeySpace> COUNTED_SPACES = List.of(KeySpace.VERTEX, KeySpace.OUT_EDGE);
+
     static final int MAX_MIGRATED_KEY_COUNT = 1 << 16;
     private static final int MAX_MIGRATED_BYTES = 8 << 20;
 
@@ -34,9 +36,12 @@ final class LabelWriter {
     private final LabelKeys labelKeys;
     private final Map<byte[], Long> vertexDeltas = new TreeMap<>(Arrays::compareUnsigned);
     private final Map<byte[], Long> edgeDeltas = new TreeMap<>(Arrays::compareUnsigned);
+    private final boolean restartsCounting;
     private byte[] firstUncountedKey;
 
-    LabelWriter(KeyValueReader disk, KeyLayout layout, byte[] firstUncountedKey) {
+    /** With {@code restartsCounting}, the batch deletes all label keys and counts, which later batches derive again. */
+    LabelWriter(KeyValueReader disk, KeyLayout layout, byte[] firstUncountedKey, boolean restartsCounting) {
+        this.restartsCounting = restartsCounting;
         this.disk = disk;
         this.layout = layout;
         this.metadata = new StoredMetadata(layout);
@@ -59,6 +64,10 @@ final class LabelWriter {
 
     /** {@code changes} are sorted by key and then in apply order. {@code longRows} has the rows that the changes omit. */
     void writeTo(WriteBatch batch, List<Change> changes, Map<byte[], byte @Nullable []> longRows) {
+        if (restartsCounting) {
+            deleteDerivedKeys(batch);
+            return;
+        }
         migrateStoredKeys(batch);
         for (int startIndex = 0, endIndex = 0; startIndex < changes.size(); startIndex = endIndex) {
             Change first = changes.get(endIndex++);
@@ -82,6 +91,16 @@ final class LabelWriter {
         }
         writeCounts(batch, KeySpace.VERTEX, vertexDeltas);
         writeCounts(batch, KeySpace.OUT_EDGE, edgeDeltas);
+    }
+
+    private void deleteDerivedKeys(WriteBatch batch) {
+        batch.deleteRange(layout.getFirstKey(KeySpace.VERTEX_BY_LABEL), layout.getEndKey(KeySpace.VERTEX_BY_LABEL));
+        for (KeySpace space : COUNTED_SPACES) {
+            KeyRange counts = KeyRange.ofPrefix(metadata.getLabelCountKey(space, ANY_LABEL));
+            batch.deleteRange(counts.fromKey(), counts.toKey());
+        }
+        firstUncountedKey = layout.getFirstKey(KeySpace.VERTEX);
+        metadata.writeFirstUncountedKey(batch, firstUncountedKey);
     }
 
     private void migrateStoredKeys(WriteBatch batch) {
@@ -143,7 +162,7 @@ final class LabelWriter {
         });
     }
 
-    private static byte[] copyLabel(byte[] bytes, int offset) {
+    static byte[] copyLabel(byte[] bytes, int offset) {
         ByteReader reader = new ByteReader(bytes, offset, bytes.length - offset);
         NameDictionary.skip(reader);
         return Arrays.copyOfRange(bytes, offset, reader.getPosition());
