@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -209,6 +210,19 @@ public final class GraphTransaction {
         return state == null
                 ? 0
                 : state.estimateRetainedBytes() + finder.getValueOwners().getByteCount();
+    }
+
+    /**
+     * Returns what the request that starts now is to be charged: {@link #estimateRetainedBytes}, or in a transaction that several requests
+     * share, the growth of that for as long as the request runs.
+     */
+    public LongSupplier createMemoryMeter() {
+        if (state == null || !state.reads().validatesAllReads()) {
+            return this::estimateRetainedBytes;
+        }
+        long earlierBytes = estimateRetainedBytes();
+        RequestContext owner = getContext();
+        return () -> owner.equals(getContext()) ? estimateRetainedBytes() - earlierBytes : 0;
     }
 
     /** Returns the stored graph, whose reads are not validated. */

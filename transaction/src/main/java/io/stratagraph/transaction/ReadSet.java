@@ -75,6 +75,10 @@ final class ReadSet {
         validatesAllReads = true;
     }
 
+    boolean validatesAllReads() {
+        return validatesAllReads;
+    }
+
     /** Records that a result has the properties of a vertex, and returns whether {@link #validateAllReads} was called. */
     boolean addReturnedProperties() {
         hasWeakReads = true;

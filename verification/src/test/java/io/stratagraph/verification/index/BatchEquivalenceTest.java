@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.IntConsumer;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.apache.tinkerpop.gremlin.structure.Vertex;
 import org.junit.jupiter.api.Tag;
@@ -192,6 +193,29 @@ class BatchEquivalenceTest {
                 .containsExactly("SUCCESS", "SUCCESS", "RETRYABLE", "CONSTRAINT_VIOLATION", "INVALID_REQUEST");
         assertThat(requestCounts.values()).anyMatch(count -> count > 1);
         assertThat(differences).isEmpty();
+    }
+
+    @Test
+    void chargesEachRequestForItsOwnWrites() {
+        startCluster(1);
+        String script =
+                createIncrement() + ".addV('order').property('note', '%s').count()".formatted("x".repeat(30_000));
+        List<LongSupplier> meters = new ArrayList<>();
+        List<Long> charges = new ArrayList<>();
+        repeat(
+                1,
+                200,
+                _ -> requests.add(runner.front.startTransaction(transaction -> {
+                    requestCounts.merge(transaction, 1, Integer::sum);
+                    LongSupplier meter = transaction.createMemoryMeter();
+                    meters.add(meter);
+                    return startScript(transaction, script).thenRun(() -> charges.add(meter.getAsLong()));
+                })));
+        waitForRequests();
+
+        assertThat(requestCounts.values()).anyMatch(count -> count > 3);
+        assertThat(charges).allMatch(byteCount -> byteCount > 30_000 && byteCount < 40_000);
+        assertThat(meters).allMatch(meter -> meter.getAsLong() < 40_000);
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.transaction.GraphTransaction;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,7 @@ public final class ActiveRequest {
     private final long startNanos;
     private final CompletableFuture<Void> outcome = new CompletableFuture<>();
     private boolean mayCommit;
-    private @Nullable GraphTransaction transaction;
+    private @Nullable LongSupplier transactionMeter;
 
     /** {@code transactionBytes <= attemptBytes}, which is the part of the request's memory that a new attempt releases. */
     private long attemptBytes;
@@ -118,7 +119,7 @@ public final class ActiveRequest {
         context.throwIfCancelled();
         releaseMemory(attemptBytes);
         transactionBytes = 0;
-        transaction = newTransaction;
+        transactionMeter = newTransaction.createMemoryMeter();
     }
 
     /** Throws if the request is cancelled. Otherwise only the transaction's result can prove that nothing was applied. */
@@ -163,7 +164,7 @@ public final class ActiveRequest {
 
     /** Charges what the transaction has buffered since the last call, like {@link #reserveMemory}. */
     void chargeTransaction() {
-        long byteCount = transaction == null ? 0 : MemoryCharges.limitCharge(pool, transaction.estimateRetainedBytes());
+        long byteCount = transactionMeter == null ? 0 : MemoryCharges.limitCharge(pool, transactionMeter.getAsLong());
         if (byteCount > transactionBytes) {
             reserveMemory(byteCount - transactionBytes);
             transactionBytes = byteCount;
