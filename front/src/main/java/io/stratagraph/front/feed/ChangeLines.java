@@ -18,12 +18,15 @@ import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.Collection;
 import java.util.Date;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON lines of one response. Every stored value has a form, so no transaction can block a reader. Not thread-safe. */
@@ -227,13 +230,6 @@ final class ChangeLines {
             case Double number -> json.writeNumber(number);
             case Float number -> json.writeNumber(number);
             case Number number -> json.writeNumber(number.toString());
-            case Date date -> json.writeString(TIME_FORMAT.format(date.toInstant()));
-            case OffsetDateTime time -> json.writeString(DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(time));
-            case ByteBuffer buffer -> {
-                byte[] bytes = new byte[buffer.remaining()];
-                buffer.duplicate().get(bytes);
-                json.writeBinary(bytes);
-            }
             case Collection<?> items -> {
                 json.writeStartArray();
                 for (Object item : items) {
@@ -241,14 +237,52 @@ final class ChangeLines {
                 }
                 json.writeEndArray();
             }
-            case Map<?, ?> map -> {
-                json.writeStartObject();
-                for (Map.Entry<?, ?> entry : map.entrySet()) {
-                    writeField(json, String.valueOf(entry.getKey()), entry.getValue());
-                }
-                json.writeEndObject();
-            }
-            default -> json.writeString(value.toString());
+            case Map<?, ?> map -> writeMap(json, map);
+            default -> json.writeString(formatScalar(value));
         }
+    }
+
+    /** Writes an object if each key has a name of its own, and otherwise an array of {@code [key, value]} pairs. */
+    private static void writeMap(JsonGenerator json, Map<?, ?> map) throws IOException {
+        if (hasDistinctNames(map.keySet())) {
+            json.writeStartObject();
+            for (Map.Entry<?, ?> entry : map.entrySet()) {
+                writeField(json, formatScalar(entry.getKey()), entry.getValue());
+            }
+            json.writeEndObject();
+            return;
+        }
+        json.writeStartArray();
+        for (Map.Entry<?, ?> entry : map.entrySet()) {
+            writeValue(json, Arrays.asList(entry.getKey(), entry.getValue()));
+        }
+        json.writeEndArray();
+    }
+
+    private static boolean hasDistinctNames(Set<?> keys) {
+        for (Object key : keys) {
+            if (!(key instanceof String)) {
+                return keys.stream().noneMatch(other -> other instanceof Collection || other instanceof Map)
+                        && keys.stream()
+                                        .map(ChangeLines::formatScalar)
+                                        .distinct()
+                                        .count()
+                                == keys.size();
+            }
+        }
+        return true;
+    }
+
+    private static String formatScalar(@Nullable Object value) {
+        return switch (value) {
+            case Date date -> TIME_FORMAT.format(date.toInstant());
+            case OffsetDateTime time -> DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(time);
+            case ByteBuffer buffer -> {
+                byte[] bytes = new byte[buffer.remaining()];
+                buffer.duplicate().get(bytes);
+                yield Base64.getEncoder().encodeToString(bytes);
+            }
+            case null, default -> String.valueOf(value);
+        };
     }
 }

@@ -72,6 +72,9 @@ class ChangeLinesTest {
                 Arguments.of(Duration.ofSeconds(90), "\"PT1M30S\""),
                 Arguments.of(ByteBuffer.wrap(new byte[] {1, 2, 3}), "\"AQID\""),
                 Arguments.of(Arrays.asList(Set.of(true), null), "[[true],null]"),
+                Arguments.of(Map.of(ByteBuffer.wrap(new byte[] {1, 2, 3}), 1), "{\"AQID\":1}"),
+                Arguments.of(Map.of(new Date(5), 1), "{\"1970-01-01T00:00:00.005Z\":1}"),
+                Arguments.of(Map.of(List.of("a, b"), 1), "[[[\"a, b\"],1]]"),
                 Arguments.of(Map.of(1, Map.of()), "{\"1\":{}}"));
     }
 
@@ -80,6 +83,12 @@ class ChangeLinesTest {
     void formatsEveryTypeOfValue(Object value, String expectedJson) throws IOException {
         assertThat(formatWrite(PropertyValue.of(value)))
                 .contains("\"properties\":{\"key\":" + expectedJson + "},\"removed");
+    }
+
+    @Test
+    void keepsBothOfTwoKeysWithOneText() throws IOException {
+        assertThat(formatWrite(PropertyValue.of(Map.of(1, "number", "1", "text"))))
+                .contains("[1,\"number\"]", "[\"1\",\"text\"]");
     }
 
     @Test
