@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.commons.configuration2.Configuration;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.Contains;
@@ -198,7 +199,22 @@ public final class DriverArgumentCheck {
             throw StratagraphException.invalidRequest(
                     "the JavaScript driver sends toLong() over GraphBinary, or inside a plain object, as the map {value: digits}; pass a number, a BigInt over GraphBinary or only Maps over GraphSON, or write such a map as a literal in a script");
         }
+        if (sendsFieldsAsMap && hasFieldsOfBinaryValue(map)) {
+            throw StratagraphException.invalidRequest(
+                    "the JavaScript driver sends a Uint8Array, or a Buffer over GraphSON, as a map; pass a Buffer over GraphBinary, or Base64 text. For a map from 0, 1, ... to numbers up to 255, pass a Map with numbers as its keys");
+        }
         checkValue(map.keySet(), true);
         checkValue(map.values(), true);
+    }
+
+    /** A {@code Buffer} arrives as the result of its {@code toJSON()}, and a {@code Uint8Array} as the map from each index to its byte. */
+    private static boolean hasFieldsOfBinaryValue(Map<?, ?> map) {
+        if (map.size() == 2 && "Buffer".equals(map.get("type")) && map.get("data") instanceof List) {
+            return true;
+        }
+        return map.containsKey("0")
+                && IntStream.range(0, map.size())
+                        .allMatch(index -> map.get(Integer.toString(index)) instanceof Number number
+                                && number.doubleValue() == Byte.toUnsignedInt(number.byteValue()));
     }
 }

@@ -255,4 +255,16 @@ class DriverArgumentCheckTest {
         checkTraversal(g.V().has("tags", P.within(List.of(List.of("a")))));
         checkTraversal(g.V().has("tags", P.within(List.of(Set.of("a"), Set.of("b")))));
     }
+
+    @Test
+    void refusesTheMapsThatJavaScriptSendsForBinaryValues() {
+        for (Object digest : List.of(Map.of("type", "Buffer", "data", List.of(1, 200)), Map.of("0", 1, "1", 200))) {
+            assertThatThrownBy(() -> checkTraversal(g.addV().property("digest", digest)))
+                    .hasMessageContaining("Uint8Array");
+        }
+        for (Object counts : List.of(Map.of(0, 1, 1, 200), Map.of("0", 1, "1", 256), Map.of("0", 1, "2", 200))) {
+            assertThatCode(() -> checkTraversal(g.addV().property("counts", counts)))
+                    .doesNotThrowAnyException();
+        }
+    }
 }
