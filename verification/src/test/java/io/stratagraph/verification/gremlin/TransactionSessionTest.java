@@ -762,11 +762,36 @@ class TransactionSessionTest {
         long vertexCount = g.V().count().next();
 
         assertThat(postWriteWithOptions(PYTHON, "userAgent", "idempotencyKey").body())
-                .contains("INVALID_REQUEST");
+                .contains("UNKNOWN_OUTCOME: ", "must be the first option")
+                .doesNotContain("INVALID_REQUEST");
         assertThat(postWriteWithOptions(PYTHON, "idempotencyKey", "userAgent").statusCode())
                 .isEqualTo(200);
 
         assertThat(g.V().count().next()).isEqualTo(vertexCount);
+    }
+
+    /** The refused requests stand for ones that an earlier release accepted: the decoder, the parser and the options refuse one each. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\"gremlin\": \"g.addV()\", \"idempotencyKey\": \"%s\", \"bindings\": {\"a\": {\"@type\": \"g:Long\", \"@value\": 1}}",
+                "\"gremlin\": \"g.with('idempotencyKey', '%s').addV().unknown()\"",
+                "\"gremlin\": \"g.with('idempotencyKey', key).with('batchSize', 0).addV()\", \"bindings\": {\"key\": \"%s\"}"
+            })
+    void callsARefusedRequestNotAppliedOnlyWhileItsKeyIsNotStored(String members) throws Exception {
+        HttpProbe http = HttpProbe.of(cluster.getEndpoint(0));
+        String refused = "{" + members.formatted(sessionId) + "}";
+        assertThat(http.post("/gremlin", refused).body()).contains("INVALID_REQUEST: ");
+
+        http.query("g.with('idempotencyKey', '%s').addV().count()".formatted(sessionId));
+
+        assertThat(http.post("/gremlin", refused).body())
+                .contains("UNKNOWN_OUTCOME: ")
+                .doesNotContain("INVALID_REQUEST");
+    }
+
+    private String getOptionValue(String name) {
+        return name.equals("idempotencyKey") ? sessionId : "snapshot";
     }
 
     /** The Java driver would not keep the order of the options. */
@@ -774,8 +799,9 @@ class TransactionSessionTest {
             throws Exception {
         String message = """
                 {"requestId": "%s", "op": "bytecode", "args": {"gremlin": {"@type": "g:Bytecode", "@value": {
-                  "source": [["withStrategies", {"@type": "g:OptionsStrategy", "@value": {"%s": "snapshot", "%s": "snapshot"}}]],
-                  "step": [["addV"]]}}}}""".formatted(UUID.randomUUID(), firstName, secondName);
+                  "source": [["withStrategies", {"@type": "g:OptionsStrategy", "@value": {"%s": "%s", "%s": "%s"}}]],
+                  "step": [["addV"]]}}}}""".formatted(
+                UUID.randomUUID(), firstName, getOptionValue(firstName), secondName, getOptionValue(secondName));
         return HttpProbe.of(cluster.getEndpoint(0))
                 .post(
                         "/gremlin",

@@ -426,7 +426,12 @@ public final class HttpHandler extends ChannelInboundHandlerAdapter {
                         .getLane()
                         .dispatcher()
                         .getSessions()
-                        .refuseMessage(connection, login, RefusedMessage.searchMessage(format, message), error, sender);
+                        .refuseMessage(
+                                connection,
+                                login,
+                                RefusedMessage.searchMessage(format, message).withKeysOf(message),
+                                error,
+                                sender);
             }
         }
 

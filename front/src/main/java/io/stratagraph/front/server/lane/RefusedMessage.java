@@ -3,6 +3,7 @@ package io.stratagraph.front.server.lane;
 import io.netty.buffer.ByteBuf;
 import io.stratagraph.front.server.request.RequestCompiler;
 import io.stratagraph.front.server.session.SessionKey;
+import io.stratagraph.front.server.wire.IdempotencyKeySearch;
 import io.stratagraph.front.server.wire.SessionIdSearch;
 import io.stratagraph.front.server.wire.WireFormat;
 import java.util.List;
@@ -15,8 +16,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sessionIds the sessions to which it may belong
  * @param opensTransaction whether it would have begun a transaction if its session had none
+ * @param keyCandidates the idempotency keys that it may have
  */
-public record RefusedMessage(List<String> sessionIds, boolean opensTransaction) {
+public record RefusedMessage(List<String> sessionIds, boolean opensTransaction, List<String> keyCandidates) {
+    public RefusedMessage(List<String> sessionIds, boolean opensTransaction) {
+        this(sessionIds, opensTransaction, List.of());
+    }
+
+    /** Returns this with the idempotency keys that {@code message} names. */
+    public RefusedMessage withKeysOf(ByteBuf message) {
+        return new RefusedMessage(sessionIds, opensTransaction, IdempotencyKeySearch.findKeys(message));
+    }
+
     /** Searches the bytes of {@code message}, which may be incomplete. {@code format} is null for the JSON arguments of HTTP. */
     public static RefusedMessage searchMessage(@Nullable WireFormat format, ByteBuf message) {
         boolean isBytecode =

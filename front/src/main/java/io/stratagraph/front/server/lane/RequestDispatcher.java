@@ -76,6 +76,7 @@ public final class RequestDispatcher {
     private final HeavyQueryScheduler heavyQueries;
     private final QueryExecutor executor;
     private final SessionDispatcher sessions;
+    private final ResendCheck resends;
     private final RequestTable requests;
     private final PauseDetector pauseDetector;
     private final StarvationDetector starvation;
@@ -112,6 +113,7 @@ public final class RequestDispatcher {
         this.executor = new QueryExecutor(transactions, metrics, heavyQueries);
         this.sessions = new SessionDispatcher(
                 this, loop, new SessionTable(transactions, executor, memory, runtime::getEpochMillis), defaultTimeout);
+        this.resends = new ResendCheck(transactions);
         this.starvation = new StarvationDetector(loop.getNanos(), runtime.getLoop()::getCpuNanos);
         this.pauseDetector = new PauseDetector(loop);
         this.requests = new RequestTable(loop, memory, this::recordDelay, transactions::hasLeaderlessPartition);
@@ -144,6 +146,10 @@ public final class RequestDispatcher {
         } else {
             runAlone(connection, login, compiler, responder);
         }
+    }
+
+    public ResendCheck getResends() {
+        return resends;
     }
 
     public SessionDispatcher getSessions() {
@@ -429,7 +435,8 @@ public final class RequestDispatcher {
                     login,
                     compiler,
                     target,
-                    error -> ownLoop.execute(() -> finishRun(error, null)));
+                    error -> ownLoop.execute(() -> resends.checkRefusal(
+                            login, compiler.getKeyCandidates(), error, checked -> finishRun(checked, null))));
             if (request == null) {
                 return;
             }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.stratagraph.front.memory.MemoryCharges;
 import io.stratagraph.front.server.driver.DriverProfile;
 import io.stratagraph.front.server.request.RequestCompiler;
+import io.stratagraph.front.server.wire.IdempotencyKeySearch;
 import io.stratagraph.front.server.wire.RequestSyntax;
 import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.query.language.QueryLimits;
@@ -80,7 +81,11 @@ public final class RequestIntake {
         if (message.content.readableBytes() > QueryLimits.MAX_REQUEST_BYTES) {
             throw QueryLimits.newLimitError("bytes", QueryLimits.MAX_REQUEST_BYTES);
         }
-        return connection.getLane().dispatcher().createCompiler(message.decoder.get());
+        return connection
+                .getLane()
+                .dispatcher()
+                .createCompiler(message.decoder.get())
+                .withKeyCandidates(IdempotencyKeySearch.findKeys(message.content));
     }
 
     /** Without memory for the result, the message stays on the loop, which decodes one at a time and then refuses it. */

@@ -91,7 +91,13 @@ public final class SessionDispatcher {
                 login,
                 compiler,
                 responder,
-                error -> refuseInSession(connection, key, compiler, error, listener));
+                error -> refuseInSession(
+                        connection,
+                        key,
+                        compiler,
+                        error,
+                        refusal -> requests.getResends()
+                                .checkRefusal(login, compiler.getKeyCandidates(), refusal, listener)));
         if (request == null) {
             return;
         }
@@ -113,7 +119,7 @@ public final class SessionDispatcher {
             SessionKey key,
             RequestCompiler compiler,
             ClientError error,
-            Consumer<@Nullable ClientError> listener) {
+            Consumer<ClientError> listener) {
         sessions.recordRefusal(
                         key,
                         new RefusedRequest(
@@ -138,10 +144,13 @@ public final class SessionDispatcher {
             verdicts.add(Futures.callAcrossLoops(loop, owner.loop, () -> owner.sessions.recordRefusal(key, refused)));
         }
         Cancellable use = connection.keepOpen();
-        Futures.collectAll(verdicts).thenAccept(isInDoubt -> {
-            sender.accept(isInDoubt.contains(true) ? error.toUnknownOutcome() : error);
-            use.cancel();
-        });
+        Futures.collectAll(verdicts)
+                .thenApply(isInDoubt -> isInDoubt.contains(true) ? error.toUnknownOutcome() : error)
+                .thenAccept(refusal -> requests.getResends()
+                        .checkRefusal(login, message.keyCandidates(), refusal, checked -> {
+                            sender.accept(checked);
+                            use.cancel();
+                        }));
     }
 
     /** Bypasses admission, because an error response to a close terminates a process that uses the JavaScript driver. */

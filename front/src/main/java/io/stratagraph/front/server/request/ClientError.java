@@ -112,8 +112,13 @@ public record ClientError(
         return code == ErrorCode.RETRYABLE
                 ? of(StratagraphException.unknownOutcome(
                         "this request applied nothing, but an earlier commit of its session may have succeeded: "
-                                + message.substring(formatMessage(code, "").length())))
+                                + getDetail()))
                 : this;
+    }
+
+    /** Returns the message without its prefix. */
+    public String getDetail() {
+        return message.substring(formatMessage(code, "").length());
     }
 
     WireResponse toResponse(@Nullable UUID requestId) {

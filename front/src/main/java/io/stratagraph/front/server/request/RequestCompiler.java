@@ -11,6 +11,7 @@ import io.stratagraph.query.plan.cache.PreparedScript;
 import io.stratagraph.query.plan.compiler.Compilation;
 import io.stratagraph.query.plan.compiler.QueryCompiler;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -29,6 +30,7 @@ public final class RequestCompiler {
     private @Nullable RequestOptions options;
     private @Nullable Compilation compilation;
     private boolean isFromTemplate;
+    private List<String> keyCandidates = List.of();
 
     /** Why {@link #compileAhead} stopped. Parsing changes the bytecode, so it cannot be repeated. */
     private @Nullable StratagraphException failure;
@@ -45,6 +47,16 @@ public final class RequestCompiler {
         this.options = options;
         this.compilation = new Compilation.Planned(plan);
         this.isFromTemplate = true;
+    }
+
+    /** Keeps what the bytes of the message name as its idempotency key, in case a stage refuses it. */
+    public RequestCompiler withKeyCandidates(List<String> candidates) {
+        keyCandidates = candidates;
+        return this;
+    }
+
+    public List<String> getKeyCandidates() {
+        return keyCandidates;
     }
 
     public boolean isFromTemplate() {

@@ -231,7 +231,7 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
             WireFormat format, ByteBuf message, boolean text, long requestNumber, ClientError error) {
         UUID requestId = Objects.requireNonNullElse(format.decodeHeader(message).id(), Responder.UNMATCHED_REQUEST_ID);
         refuseInSessions(
-                RefusedMessage.searchMessage(format, message),
+                RefusedMessage.searchMessage(format, message).withKeysOf(message),
                 error,
                 new FrameResponder(format, requestId, false, text, requestNumber)::sendError);
     }

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the session of a message that cannot be decoded, by the bytes of its {@code session} argument. A query can
@@ -48,18 +49,24 @@ public final class SessionIdSearch {
         Set<String> ids = new LinkedHashSet<>();
         for (MatchResult match : matches) {
             ByteBuf value = bytes.slice(match.end(), Math.min(MAX_ID_BYTES, bytes.capacity() - match.end()));
-            try {
-                Object id = match.start("json") >= 0
-                        ? GraphSonDecoder.decodeFirstValue(value)
-                        : new GraphBinaryDecoder(value, GraphBinaryDecoder.HEADER_TYPES).readQualifiedValue();
-                if (id != null) {
-                    ids.add(id.toString());
-                }
-            } catch (IOException | RuntimeException _) {
-                // These bytes are no session argument.
+            String id = tryDecodeValue(value, match.start("json") >= 0);
+            if (id != null) {
+                ids.add(id);
             }
         }
         return ids;
+    }
+
+    /** Returns the text of the value at the start of {@code bytes}, or null if they are no value. */
+    static @Nullable String tryDecodeValue(ByteBuf bytes, boolean isJson) {
+        try {
+            Object value = isJson
+                    ? GraphSonDecoder.decodeFirstValue(bytes)
+                    : new GraphBinaryDecoder(bytes, GraphBinaryDecoder.HEADER_TYPES).readQualifiedValue();
+            return value == null ? null : value.toString();
+        } catch (IOException | RuntimeException _) {
+            return null;
+        }
     }
 
     /** Returns whether {@code message}, which has bytecode or else a script, would probably have begun a transaction. */
