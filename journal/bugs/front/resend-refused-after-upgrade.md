@@ -1,10 +1,13 @@
-# A resend that only 0.2.0 accepts is refused, although it was applied
+# A resend that only an earlier release accepts is called not applied
 
-A lead from reading the code, which a model reproduced. **It is open.**
+A lead from reading the code, which a model reproduced (K27).
 
-- **How it shows:** A front server of 0.2.0 commits a write with an `idempotencyKey`, and its response is lost. If this release refuses that request, as it does Python's
-  `with_('evaluationTimeout', ...).with_('idempotencyKey', ...)`, the resend gets `INVALID_REQUEST:` in place of the first results. Nothing is applied twice, also not by a corrected request with that key.
-- **Cause:** The key is looked up only after the request is decoded, checked and compiled.
-- **No fix was built.** A request that the decoder or the parser refuses has no key and no fingerprint to look up. For the other refusals, each would need a read from storage, and the key of
-  a shared source may belong to another write. Every other such write of that client is refused as well, so it has to be corrected before the upgrade in any case.
-- **Test:** `TransactionSessionTest.returnsTheResultsOfAResendThatOnlyAnEarlierReleaseAccepts` is expected to fail.
+- **How it showed:** A front server of 0.2.0 committed a write with an `idempotencyKey`, and its response was lost. A later release refused that request, as it does Python's
+  `with_('evaluationTimeout', ...).with_('idempotencyKey', ...)`, so the resend got `INVALID_REQUEST:`.
+- **Cause:** The key was looked up only after the request was decoded, checked and compiled.
+- **A wrong guess:** It stayed open because a request that the decoder refuses has no key. Its bytes still name one.
+- **Fix:** `IdempotencyKeySearch` finds the key in the bytes, and `ResendCheck` reads it before such a refusal is sent. If it is stored or cannot be read, the error is `UNKNOWN_OUTCOME:` with the refusal's text.
+  The first results cannot be returned: without a parsed request there is no fingerprint, and the key of a shared source may belong to another write.
+- **What remains:** The search misses a key that a script computes or writes with an escape sequence, or that is itself malformed. It cannot see a first attempt that is still committing.
+- **Cost:** One scan of each message that matches no template, and one read for each such refusal.
+- **Tests:** `IdempotencyKeySearchTest`, `TransactionSessionTest.callsARefusedRequestNotAppliedOnlyWhileItsKeyIsNotStored` and `refusesOnlyTheAttemptOfAResendAndAppliesNoCorrectedOne`, which expected `INVALID_REQUEST:` before.
