@@ -10,6 +10,7 @@ import io.stratagraph.protocol.cluster.NodeConfig;
 import io.stratagraph.protocol.cluster.NodeStatus;
 import io.stratagraph.protocol.cluster.ShardPlacement;
 import io.stratagraph.protocol.index.AuditMethods;
+import io.stratagraph.protocol.index.HistoryMethods;
 import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.index.KeyRange;
 import io.stratagraph.protocol.index.ReplicaStatus;
@@ -49,6 +50,9 @@ public final class IndexNode implements AutoCloseable {
     private final Map<Integer, ShardReplica> replicas = new TreeMap<>();
     /** Shards whose last batch is still being written; they can be neither deleted nor opened. */
     private final Set<Integer> closingShardIds = new HashSet<>();
+
+    /** By shard id, the last positions of the replicas that wait for the next recovery epoch. Their checkpoints may be older. */
+    private final Map<Integer, Map<Integer, Checkpoint.Position>> closedPositions = new TreeMap<>();
 
     private final AtomicLong lagGauge = new AtomicLong();
     private final AtomicLong retiredBytesGauge = new AtomicLong();
@@ -159,6 +163,7 @@ public final class IndexNode implements AutoCloseable {
                 .registerHandler(
                         IndexMethods.REBUILD,
                         (peer, shardId) -> getReplica(shardId).rebuild());
+        rpc.register(HistoryMethods.GET_POSITIONS, (_, _) -> CompletableFuture.completedFuture(listPositions()));
         rpc.register(AuditMethods.OPEN, (peer, key) -> getAudits(key).open(key));
         rpc.register(
                 AuditMethods.ALIGN,
@@ -167,6 +172,21 @@ public final class IndexNode implements AutoCloseable {
                 AuditMethods.DIGEST,
                 (peer, request) -> getAudits(request.audit()).digestPage(request));
         rpc.registerOneWay(AuditMethods.CLOSE, (peer, key) -> getAudits(key).close(key));
+    }
+
+    private HistoryMethods.Positions listPositions() {
+        Map<Integer, Map<Integer, Checkpoint.Position>> positionsByShard = new TreeMap<>();
+        listStoredShardIds()
+                .forEach(shardId -> positionsByShard.put(shardId, ShardStore.readPositions(store, shardId)));
+        positionsByShard.putAll(closedPositions);
+        replicas.forEach((shardId, replica) -> positionsByShard.put(shardId, replica.getCheckpointPositions()));
+        return new HistoryMethods.Positions(positionsByShard.values().stream()
+                .flatMap(positions -> positions.entrySet().stream())
+                .map(entry -> new HistoryMethods.Position(
+                        entry.getKey(),
+                        entry.getValue().epoch(),
+                        entry.getValue().value()))
+                .toList());
     }
 
     private AuditTable getAudits(AuditMethods.AuditKey key) {
@@ -217,11 +237,15 @@ public final class IndexNode implements AutoCloseable {
                 ShardStore.deleteShard(store, shardId);
             }
         }
+        if (map.recovery().isServing()) {
+            closedPositions.clear();
+        }
         updateReadiness();
     }
 
     private void closeReplica(int shardId, ShardReplica replica) {
         replicas.remove(shardId);
+        closedPositions.put(shardId, replica.getCheckpointPositions());
         closingShardIds.add(shardId);
         replica.close()
                 .thenRun(() -> runtime.getLoop().execute(() -> {

@@ -3,6 +3,8 @@ package io.stratagraph.index;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.PartitionRouter;
 import io.stratagraph.protocol.cluster.ShardPlacement;
+import io.stratagraph.protocol.index.HistoryMethods;
+import io.stratagraph.protocol.index.HistoryMethods.Mark;
 import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.index.PullRequest;
 import io.stratagraph.protocol.index.PullResponse;
@@ -11,12 +13,14 @@ import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.runtime.RpcException;
+import io.stratagraph.runtime.RpcMethod;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -239,24 +243,39 @@ final class IntentPuller {
     private void pull(String nodeName, Source source) {
         PullRequest request = createRequest(source);
         boolean isBacklog = source.follower.getLag() > 0 && !listener.hasWaitingSearches();
-        long timeoutNanos = FIRST_TIMEOUT_NANOS
-                + source.timeoutCount * TIMEOUT_INCREMENT_NANOS
-                + view.getRouter().getLinkDelayNanos(source.follower.getPartitionId(), nodeName);
-        source.inFlight = true;
+        long timeoutNanos = computeTimeoutNanos(source, nodeName);
         source.pollDue = false;
         metrics.pulls().increment();
+        callSource(
+                source,
+                nodeName,
+                isBacklog ? IndexMethods.PULL_BACKLOG : IndexMethods.PULL,
+                request,
+                isBacklog ? BACKLOG_TIMEOUT_MULTIPLE * timeoutNanos : timeoutNanos,
+                response -> onResponse(source, nodeName, request, response));
+    }
+
+    private long computeTimeoutNanos(Source source, String nodeName) {
+        return FIRST_TIMEOUT_NANOS
+                + source.timeoutCount * TIMEOUT_INCREMENT_NANOS
+                + view.getRouter().getLinkDelayNanos(source.follower.getPartitionId(), nodeName);
+    }
+
+    private <Q, R> void callSource(
+            Source source,
+            String nodeName,
+            RpcMethod<Q, R> method,
+            Q request,
+            long timeoutNanos,
+            Consumer<R> responseHandler) {
+        source.inFlight = true;
         view.getRouter()
-                .callReplica(
-                        source.follower.getPartitionId(),
-                        nodeName,
-                        isBacklog ? IndexMethods.PULL_BACKLOG : IndexMethods.PULL,
-                        request,
-                        isBacklog ? BACKLOG_TIMEOUT_MULTIPLE * timeoutNanos : timeoutNanos)
+                .callReplica(source.follower.getPartitionId(), nodeName, method, request, timeoutNanos)
                 .handle((response, error) -> {
                     if (!closed) {
                         source.inFlight = false;
                         if (error == null) {
-                            onResponse(source, nodeName, request, response);
+                            responseHandler.accept(response);
                         } else {
                             onError(source, nodeName, Futures.unwrap(error));
                         }
@@ -298,6 +317,16 @@ final class IntentPuller {
         long requestedPosition = request.partitions().getFirst().appliedPosition();
         switch (response.partitions().getFirst()) {
             case PullResponse.Intents intents -> applyIntents(source, nodeName, request, intents);
+            case PullResponse.InTerm(long term, PullResponse.Intents intents) -> {
+                int partitionId = source.follower.getPartitionId();
+                Mark mark = store.findMark(partitionId);
+                if (mark == null || (mark.term() == term && mark.logEnd() <= intents.logEnd())) {
+                    store.setMark(partitionId, new Mark(epoch, term, intents.logEnd()));
+                    applyIntents(source, nodeName, request, intents);
+                } else {
+                    checkMark(source, nodeName, mark);
+                }
+            }
             case PullResponse.Trimmed trimmed -> {
                 recordSuccess(source, nodeName);
                 source.pollDue = true;
@@ -313,6 +342,30 @@ final class IntentPuller {
             case PullResponse.Unavailable unavailable ->
                 recordFailure(source, nodeName, unavailable.leaderName(), "no leader serves the partition");
         }
+    }
+
+    /** A new leader may have lost records, and put others at their positions. Its records count only once it has denied that. */
+    private void checkMark(Source source, String nodeName, Mark mark) {
+        int partitionId = source.follower.getPartitionId();
+        HistoryMethods.MarkRequest request = new HistoryMethods.MarkRequest(partitionId, epoch, mark);
+        source.pollDue = true;
+        callSource(
+                source,
+                nodeName,
+                HistoryMethods.CHECK_MARK,
+                request,
+                computeTimeoutNanos(source, nodeName),
+                response -> {
+                    Mark currentMark = response.currentMark();
+                    if (currentMark == null) {
+                        recordFailure(source, nodeName, null, "no leader confirms the records of term=" + mark.term());
+                        return;
+                    }
+                    if (!response.isContained()) {
+                        listener.onTrimmed(source.follower, currentMark.logEnd());
+                    }
+                    store.setMark(partitionId, currentMark);
+                });
     }
 
     private void replaceSource(Source source, String nodeName, List<Integer> targets) {

@@ -212,6 +212,7 @@ final class ShardReplica implements IntentPuller.Listener {
                 follower.getPartitionId(),
                 follower.getAppliedPosition());
         follower.restartAfter(logEnd);
+        store.setMark(follower.getPartitionId(), null);
         follower.setEpoch(epoch);
         discardIndexes();
     }
@@ -222,6 +223,7 @@ final class ShardReplica implements IntentPuller.Listener {
         LOG.info("Shard={} follows partitions={} instead of partition={}", shardId, targets, follower.getPartitionId());
         follower.releaseWrites();
         followers.remove(follower.getPartitionId());
+        store.setMark(follower.getPartitionId(), null);
         List<PartitionFollower> successors =
                 targets.stream().map(this::addFollower).toList();
         cancelBuild();
@@ -429,7 +431,7 @@ final class ShardReplica implements IntentPuller.Listener {
         return timestamp;
     }
 
-    private Map<Integer, Checkpoint.Position> getCheckpointPositions() {
+    Map<Integer, Checkpoint.Position> getCheckpointPositions() {
         Map<Integer, Checkpoint.Position> positions = new TreeMap<>();
         followers.forEach((partitionId, follower) -> positions.put(
                 partitionId, new Checkpoint.Position(follower.getEpoch(), follower.getAppliedPosition())));

@@ -2,6 +2,7 @@ package io.stratagraph.index;
 
 import io.stratagraph.model.SlotTable;
 import io.stratagraph.protocol.cluster.ShardPlacement;
+import io.stratagraph.protocol.index.HistoryMethods.Mark;
 import io.stratagraph.protocol.index.KeyRange;
 import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeRuntime;
@@ -49,6 +50,7 @@ final class ShardStore {
     private final long maxRetiredBytes;
     private final Map<Integer, IndexPostings> indexes = new TreeMap<>();
     private final List<KeyRange> discardedRanges = new ArrayList<>();
+    private final Map<Integer, Mark> marks = new TreeMap<>();
 
     /** The checkpoint of the last completed batch. */
     private Checkpoint writtenCheckpoint;
@@ -78,6 +80,10 @@ final class ShardStore {
         byte[] stored = store.get(StoreKeys.getCheckpointKey(shardId));
         this.writtenCheckpoint = stored == null ? Checkpoint.EMPTY : Checkpoint.CODEC.fromBytes(stored);
         this.durableCheckpoint = writtenCheckpoint;
+        byte[] storedMarks = store.get(StoreKeys.getMarksKey(shardId));
+        if (storedMarks != null) {
+            marks.putAll(LogMarks.CODEC.fromBytes(storedMarks).marks());
+        }
         this.lastFlushNanos = runtime.getLoop().getNanos();
         for (Checkpoint.Index state : writtenCheckpoint.indexes()) {
             indexes.put(state.id(), new IndexPostings(shardId, state, maxRetiredBytes));
@@ -89,6 +95,7 @@ final class ShardStore {
         KeyRange postings = StoreKeys.getShardRange(shardId);
         store.write(new WriteBatch()
                 .deleteRange(postings.from(), postings.to())
+                .delete(StoreKeys.getMarksKey(shardId))
                 .delete(StoreKeys.getCheckpointKey(shardId)));
     }
 
@@ -100,6 +107,22 @@ final class ShardStore {
                         Checkpoint.CODEC.fromBytes(stored).positions().keySet(), slots)) {
             deleteShard(store, shard.id());
         }
+    }
+
+    /** Returns the positions of the checkpoint that {@code store} holds for a shard. */
+    static Map<Integer, Checkpoint.Position> readPositions(KeyValueStore store, int shardId) {
+        byte[] stored = store.get(StoreKeys.getCheckpointKey(shardId));
+        return stored == null ? Map.of() : Checkpoint.CODEC.fromBytes(stored).positions();
+    }
+
+    @Nullable
+    Mark findMark(int partitionId) {
+        return marks.get(partitionId);
+    }
+
+    /** Replaces the mark of a partition, or removes it if {@code mark} is null. */
+    void setMark(int partitionId, @Nullable Mark mark) {
+        marks.compute(partitionId, (_, _) -> mark);
     }
 
     int getShardId() {
@@ -241,6 +264,11 @@ final class ShardStore {
         discardedRanges.forEach(range -> batch.deleteRange(range.from(), range.to()));
         discardedRanges.clear();
         batch.put(StoreKeys.getCheckpointKey(shardId), Checkpoint.CODEC.toBytes(checkpoint));
+        if (marks.isEmpty()) {
+            batch.delete(StoreKeys.getMarksKey(shardId));
+        } else {
+            batch.put(StoreKeys.getMarksKey(shardId), LogMarks.CODEC.toBytes(new LogMarks(marks)));
+        }
         List<Consumer<WriteBatch>> changeWriters =
                 frozen.stream().map(IndexPostings::freezeChanges).toList();
         runningWriteBack = result;

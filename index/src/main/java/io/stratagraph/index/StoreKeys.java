@@ -12,6 +12,7 @@ import java.util.Arrays;
  * 0                                     the format version
  * 1, shard id (4)                       the shard's {@link Checkpoint}
  * 2, shard id (4), index id (4), posting   empty; present while the posting is live
+ * 3, shard id (4)                       the shard's {@link LogMarks}
  * </pre>
  */
 final class StoreKeys {
@@ -19,6 +20,7 @@ final class StoreKeys {
 
     private static final int CHECKPOINT = 1;
     private static final int POSTING = 2;
+    private static final int MARKS = 3;
 
     private StoreKeys() {}
 
@@ -32,6 +34,10 @@ final class StoreKeys {
 
     static byte[] getCheckpointKey(int shardId) {
         return startKey(CHECKPOINT, shardId).toByteArray();
+    }
+
+    static byte[] getMarksKey(int shardId) {
+        return startKey(MARKS, shardId).toByteArray();
     }
 
     static int getShardId(byte[] checkpointKey) {

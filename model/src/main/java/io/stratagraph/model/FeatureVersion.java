@@ -104,4 +104,9 @@ public enum FeatureVersion {
     public boolean hasRequestLeases() {
         return includes(EXACT_RECOVERY);
     }
+
+    /** Returns whether a partition records where each term begins in its intent log, and stops serving when it finds a loss. */
+    public boolean hasLogHistory() {
+        return includes(EXACT_RECOVERY);
+    }
 }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 public record PullResponse(List<Partition> partitions) {
 
     /** The result for one partition. */
-    public sealed interface Partition permits Intents, Trimmed, Unavailable, Replaced {}
+    public sealed interface Partition permits Intents, Trimmed, Unavailable, Replaced, InTerm {}
 
     /**
      * {@code logEnd} and {@code pending} are captured atomically, after {@code maxTimestamp} was raised.
@@ -38,4 +38,7 @@ public record PullResponse(List<Partition> partitions) {
 
     /** The log has ended at the applied position, and those of {@code targets} continue it from their start. From feature version 4. */
     public record Replaced(List<Integer> targets) implements Partition {}
+
+    /** What an index replica gets in place of {@link Intents} from feature version 5; see {@link HistoryMethods#CHECK_MARK}. */
+    public record InTerm(long term, Intents intents) implements Partition {}
 }

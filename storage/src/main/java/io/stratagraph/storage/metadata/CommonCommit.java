@@ -13,6 +13,7 @@ import io.stratagraph.protocol.transaction.CommitResult;
 import io.stratagraph.runtime.NodeRuntime;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +35,11 @@ final class CommonCommit {
 
     /** Returns whether it has committed. */
     CompletableFuture<Boolean> tryCommit() {
+        return commit().thenApply(OptionalLong::isPresent);
+    }
+
+    /** Returns the commit timestamp, if it has committed. */
+    CompletableFuture<OptionalLong> commit() {
         return view.getTimestamp()
                 .thenCompose(timestamp -> {
                     ClusterMap map = view.getMap();
@@ -53,7 +59,9 @@ final class CommonCommit {
                                             ? null
                                             : new CommitOrigin("", runtime.getEpochMillis(), Map.of())));
                 })
-                .thenApply(result -> result instanceof CommitResult.Committed);
+                .thenApply(result -> result instanceof CommitResult.Committed committed
+                        ? OptionalLong.of(committed.commitTimestamp())
+                        : OptionalLong.empty());
     }
 
     /** These claims never have a value. */

@@ -27,6 +27,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +41,8 @@ import org.slf4j.LoggerFactory;
  *   <li>Once every partition has a leader, it puts the new epoch into the map, which stops new transactions.
  *   <li>Every partition logs the epoch, refuses the requests of earlier ones, and resolves its transactions.
  *   <li>Timestamps continue above all that the partitions report, and the map gets their newest schema.
- *   <li>If a partition has lost commits, the operator must accept that. A {@link GraphAudit} reconciles claims and edge halves.
+ *   <li>If a partition lacks a commit that another one or an index replica has, the operator must accept that. A {@link GraphAudit}
+ *       reconciles claims and edge halves, and the indexes that a restored value does not fit are dropped.
  *   <li>The partitions resume, and then the map lets transactions start.
  * </ol>
  */
@@ -62,6 +64,16 @@ final class RecoveryCoordinator {
 
     private static final long PERSISTENT_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** The reports of all partitions, and those of them that lack a write which an index replica has seen. */
+    private record Survey(Map<Integer, Report> reports, List<Integer> partitionsBehindIndex) {
+        List<Integer> listLosses(Function<Map<Integer, Report>, List<Integer>> lossFinder) {
+            return Stream.concat(lossFinder.apply(reports).stream(), partitionsBehindIndex.stream())
+                    .distinct()
+                    .sorted()
+                    .toList();
+        }
+    }
+
     private final NodeRuntime runtime;
     private final EventLoop loop;
     private final ClusterView view;
@@ -69,6 +81,7 @@ final class RecoveryCoordinator {
     private final Function<UnaryOperator<ClusterMap>, CompletableFuture<ClusterMap>> mapUpdater;
     private final CompletableFuture<Void> firstAdoption = new CompletableFuture<>();
     private final LossConsent lossConsent = new LossConsent();
+    private final PeriodicCommit periodicCommit;
     private int failureCount;
     private String lastFailure = "";
     private boolean isRunning;
@@ -85,6 +98,7 @@ final class RecoveryCoordinator {
         this.view = view;
         this.mapSupplier = mapSupplier;
         this.mapUpdater = mapUpdater;
+        this.periodicCommit = new PeriodicCommit(runtime, view, this::probePartitions);
     }
 
     /** Returns what must complete before the map is handed out, or null. Nodes then rarely see an outdated placement. */
@@ -130,6 +144,7 @@ final class RecoveryCoordinator {
 
     void close() {
         isClosed = true;
+        periodicCommit.close();
         firstAdoption.complete(null);
     }
 
@@ -185,18 +200,14 @@ final class RecoveryCoordinator {
         return adoptStoredMaps()
                 .thenCompose(_ -> mapUpdater.apply(map -> RecoveryRules.placeVoters(map, probes)))
                 .thenCompose(_ -> setPhase(epoch, Recovery.Phase.CHECKING))
-                .thenCompose(_ -> checkBeforeFences(loop.getNanos() + RESOLUTION_TIMEOUT_NANOS))
-                .thenCompose(isAccepted -> advancePartitions(epoch, Status.SUSPENDED, 0)
-                        .thenCompose(reports -> isAccepted
-                                ? CompletableFuture.completedFuture(reports)
-                                : waitForConsent(reports, RecoveryRules::findUnacceptedLosses)
-                                        .thenApply(_ -> reports)))
-                .thenCompose(reports -> mapUpdater
-                        .apply(map -> RecoveryRules.adoptNewestSchema(map, reports))
-                        .thenCompose(_ -> view.advancePast(reports.values().stream()
+                .thenCompose(_ -> IndexEvidence.collectPositions(runtime, view, mapSupplier.get()))
+                .thenCompose(evidence -> suspendPartitions(epoch, evidence))
+                .thenCompose(survey -> mapUpdater
+                        .apply(map -> RecoveryRules.adoptNewestSchema(map, survey.reports()))
+                        .thenCompose(_ -> view.advancePast(survey.reports().values().stream()
                                 .mapToLong(Report::highestTimestamp)
                                 .reduce(0, Math::max)))
-                        .thenCompose(timestamp -> repairIfDamaged(epoch, timestamp, reports)))
+                        .thenCompose(timestamp -> repairIfDamaged(epoch, timestamp, survey)))
                 .thenCompose(_ -> advancePartitions(epoch, Status.SERVING, 0))
                 .thenCompose(_ -> setPhase(epoch, Recovery.Phase.SERVING));
     }
@@ -209,21 +220,37 @@ final class RecoveryCoordinator {
      * A suspended partition aborts the transactions that it lacks, so a loss must be accepted before that. Until {@code deadlineNanos},
      * a difference may come from a transaction that is still being resolved. Returns whether a loss was accepted.
      */
-    private CompletableFuture<Boolean> checkBeforeFences(long deadlineNanos) {
+    private CompletableFuture<Boolean> checkBeforeFences(IndexEvidence evidence, long deadlineNanos) {
         return probePartitions()
-                .thenCompose(reports ->
-                        !RecoveryRules.findLossesOfRestartedPartitions(reports).isEmpty()
-                                        && loop.getNanos() - deadlineNanos < 0
-                                ? loop.delay(RETRY_DELAY_NANOS).thenCompose(_ -> checkBeforeFences(deadlineNanos))
-                                : waitForConsent(reports, RecoveryRules::findLossesOfRestartedPartitions));
+                .thenCompose(reports -> createSurvey(evidence, reports))
+                .thenCompose(survey -> !survey.listLosses(RecoveryRules::findLossesOfRestartedPartitions)
+                                        .isEmpty()
+                                && loop.getNanos() - deadlineNanos < 0
+                        ? loop.delay(RETRY_DELAY_NANOS).thenCompose(_ -> checkBeforeFences(evidence, deadlineNanos))
+                        : waitForConsent(evidence, survey, RecoveryRules::findLossesOfRestartedPartitions));
+    }
+
+    /** Completes once every partition is suspended in {@code epoch}, and the operator has accepted any loss. */
+    private CompletableFuture<Survey> suspendPartitions(long epoch, IndexEvidence evidence) {
+        return checkBeforeFences(evidence, loop.getNanos() + RESOLUTION_TIMEOUT_NANOS)
+                .thenCompose(isAccepted -> advancePartitions(epoch, Status.SUSPENDED, 0)
+                        .thenCompose(reports -> createSurvey(evidence, reports))
+                        .thenCompose(survey -> isAccepted
+                                ? CompletableFuture.completedFuture(survey)
+                                : waitForConsent(evidence, survey, RecoveryRules::findUnacceptedLosses)
+                                        .thenApply(_ -> survey)));
+    }
+
+    private static CompletableFuture<Survey> createSurvey(IndexEvidence evidence, Map<Integer, Report> reports) {
+        return evidence.findLostPartitions(reports).thenApply(partitions -> new Survey(reports, partitions));
     }
 
     /**
      * Returns whether a loss was accepted, and fails if {@code lossFinder} later names other partitions.
      */
     private CompletableFuture<Boolean> waitForConsent(
-            Map<Integer, Report> reports, Function<Map<Integer, Report>, List<Integer>> lossFinder) {
-        List<Integer> partitions = lossFinder.apply(reports);
+            IndexEvidence evidence, Survey survey, Function<Map<Integer, Report>, List<Integer>> lossFinder) {
+        List<Integer> partitions = survey.listLosses(lossFinder);
         if (partitions.isEmpty()) {
             return CompletableFuture.completedFuture(false);
         }
@@ -231,20 +258,22 @@ final class RecoveryCoordinator {
         CompletableFuture<Void> consent = lossConsent.waitForConsent(partitions);
         Cancellable timer = loop.scheduleRepeating(
                 LOSS_CHECK_PERIOD_NANOS,
-                () -> probePartitions().whenComplete((current, error) -> {
-                    if (!consent.isDone()
-                            && (isClosed
-                                    || error != null
-                                    || !lossFinder.apply(current).equals(partitions))) {
-                        lossConsent.cancelWait("The partitions have changed since their comparison");
-                    }
-                }));
+                () -> probePartitions()
+                        .thenCompose(reports -> createSurvey(evidence, reports))
+                        .whenComplete((current, error) -> {
+                            if (!consent.isDone()
+                                    && (isClosed
+                                            || error != null
+                                            || !current.listLosses(lossFinder).equals(partitions))) {
+                                lossConsent.cancelWait("The partitions have changed since their comparison");
+                            }
+                        }));
         return consent.whenComplete((_, _) -> timer.cancel()).thenApply(_ -> true);
     }
 
-    private CompletableFuture<Void> repairIfDamaged(long epoch, long timestamp, Map<Integer, Report> reports) {
+    private CompletableFuture<Void> repairIfDamaged(long epoch, long timestamp, Survey survey) {
         List<Integer> damagedPartitions =
-                RecoveryRules.findDamagedPartitions(mapSupplier.get().schema(), reports);
+                survey.listLosses(reports -> RecoveryRules.findDamagedPartitions(mapSupplier.get(), reports));
         if (damagedPartitions.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
@@ -257,9 +286,29 @@ final class RecoveryCoordinator {
                 .thenCompose(_ -> mapUpdater.apply(map -> SplitRules.deletePartitions(map, SlotTable.State.RETIRED)))
                 .thenRun(lossConsent::endCheck)
                 .thenCompose(_ -> GraphAudit.recoverGraph(
-                        runtime, view, this::getTimestamp, RecoveryRules.createAgeOrder(reports)))
+                        runtime, view, this::getTimestamp, RecoveryRules.createAgeOrder(survey.reports())))
                 .thenAccept(report ->
-                        LOG.warn("Reconciled claims and edge halves: differenceCounts={}", report.differenceCounts()));
+                        LOG.warn("Reconciled claims and edge halves: differenceCounts={}", report.differenceCounts()))
+                .thenCompose(_ -> dropMismatchedIndexes(damagedPartitions));
+    }
+
+    /** An index needs every value to fit, and only the operator can correct one. {@code schema apply} then names them all. */
+    private CompletableFuture<Void> dropMismatchedIndexes(List<Integer> damagedPartitions) {
+        ClusterMap current = mapSupplier.get();
+        List<Integer> partitions =
+                damagedPartitions.stream().filter(current.slots()::isServing).toList();
+        return MismatchScan.findMismatches(runtime, view, current.schema(), partitions)
+                .thenCompose(examples -> {
+                    examples.forEach((index, elementId) -> LOG.warn(
+                            "Dropping index={}: after the loss, a value of element={} does not fit it. Correct the values that `schema apply` names",
+                            index.getName(),
+                            elementId));
+                    return examples.isEmpty()
+                            ? CompletableFuture.completedFuture(null)
+                            : mapUpdater
+                                    .apply(map -> RecoveryRules.dropIndexes(map, examples::containsKey))
+                                    .thenAccept(_ -> {});
+                });
     }
 
     /** Also cancels a running split, whose targets take no part in the recovery. */

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The decisions of a {@link RecoveryCoordinator}. Performs no I/O. Reports are keyed by partition id, in that order. */
@@ -113,11 +114,14 @@ final class RecoveryRules {
                 Stream.concat(partition.retiring().stream(), omitted.stream()).toList());
     }
 
-    /** Returns the partitions that were declared to need a repair, lack a commit which another one has, or lack claims of {@code schema}. */
-    static List<Integer> findDamagedPartitions(Schema schema, Map<Integer, Report> reports) {
+    /** Returns the partitions that were declared to need a repair, lack a commit which another one has, or lack an index of {@code map}. */
+    static List<Integer> findDamagedPartitions(ClusterMap map, Map<Integer, Report> reports) {
         return reports.keySet().stream()
                 .filter(partition -> getReport(reports, partition).needsRepair()
-                        || lacksUniqueIndex(getReport(reports, partition).schema(), schema)
+                        || lacksUniqueIndex(getReport(reports, partition).schema(), map.schema())
+                        || (map.slots().isServing(partition)
+                                && predatesReadyIndex(
+                                        getReport(reports, partition).schema(), map.schema()))
                         || reports.keySet().stream().anyMatch(other -> lacksCommit(reports, partition, other)))
                 .toList();
     }
@@ -164,6 +168,12 @@ final class RecoveryRules {
         return !listBuiltUniqueIndexIds(logged).containsAll(listBuiltUniqueIndexIds(current));
     }
 
+    /** Every serving partition logs an index before it becomes ready. One that has lost that entry may hold values that do not fit. */
+    private static boolean predatesReadyIndex(Schema logged, Schema current) {
+        return current.indexes().stream()
+                .anyMatch(index -> !index.isBuilding() && !index.isDropping() && index.id() >= logged.nextIndexId());
+    }
+
     private static List<Integer> listBuiltUniqueIndexIds(Schema schema) {
         return schema.indexes().stream()
                 .filter(index -> index.unique() && !index.isBuilding())
@@ -186,10 +196,13 @@ final class RecoveryRules {
 
     /** A build would not return to the claims that were lost behind its cursor. */
     static ClusterMap dropBuildingUniqueIndexes(ClusterMap map) {
+        return dropIndexes(map, index -> index.unique() && index.isBuilding());
+    }
+
+    static ClusterMap dropIndexes(ClusterMap map, Predicate<IndexDefinition> filter) {
         Schema schema = map.schema();
-        List<IndexDefinition> kept = schema.indexes().stream()
-                .filter(index -> !(index.unique() && index.isBuilding()))
-                .toList();
+        List<IndexDefinition> kept =
+                schema.indexes().stream().filter(filter.negate()).toList();
         return kept.equals(schema.indexes()) ? map : map.withSchema(schema.withIndexes(kept));
     }
 

@@ -140,6 +140,7 @@ final class PartitionReplica implements StateMachine {
     public void apply(long index, long term, byte[] entry) {
         PartitionState state = Objects.requireNonNull(loaded).state;
         state.setAppliedIndex(index);
+        state.recordTerm(term);
         if (entry.length == 0) {
             return;
         }

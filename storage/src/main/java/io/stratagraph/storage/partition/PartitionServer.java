@@ -7,6 +7,7 @@ import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
 import io.stratagraph.protocol.cluster.RecoveryMethods;
 import io.stratagraph.protocol.cluster.RequestLeases;
 import io.stratagraph.protocol.feed.FeedMethods;
+import io.stratagraph.protocol.index.HistoryMethods;
 import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.index.PullRequest;
 import io.stratagraph.protocol.index.PullResponse;
@@ -81,6 +82,8 @@ final class PartitionServer {
                 GraphAuditMethods.DISCARD_REPLICA,
                 (_, request) -> completedFuture(host.discardReplica(request.partition(), request.sourceNodes())));
         rpc.register(IndexMethods.PULL, (_, request) -> pull(request));
+        rpc.register(HistoryMethods.GET_LOG_END, (_, partition) -> completedFuture(getLogEnd(partition)));
+        rpc.register(HistoryMethods.CHECK_MARK, (_, request) -> completedFuture(checkMark(request)));
         rpc.register(
                 FeedMethods.PULL,
                 (peer, request) -> callFeed(
@@ -102,6 +105,19 @@ final class PartitionServer {
         return leader == null
                 ? new RecoveryMethods.NotLeader(host.getLeaderHint(request.partition()))
                 : leader.recovery.advanceRecovery(request.step());
+    }
+
+    private HistoryMethods.LogEnd getLogEnd(int partition) {
+        PartitionReplica replica = host.findReplica(partition);
+        PartitionLeader leader = replica == null ? null : replica.getLeader();
+        return leader == null
+                ? new HistoryMethods.LogEnd(0, 0, false, new Redirect(host.getLeaderHint(partition)))
+                : leader.history.getLogEnd();
+    }
+
+    private HistoryMethods.MarkResponse checkMark(HistoryMethods.MarkRequest request) {
+        PartitionLeader leader = host.findServingLeader(request.partition(), request.epoch());
+        return leader == null ? HistoryMethods.MarkResponse.UNAVAILABLE : leader.history.checkMark(request);
     }
 
     private CompletableFuture<PrepareResponse> prepare(RpcPeer peer, PrepareRequest request) {

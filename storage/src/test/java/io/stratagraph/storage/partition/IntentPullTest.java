@@ -310,9 +310,10 @@ class IntentPullTest {
     }
 
     private PullResponse.Partition pull(PullRequest request) {
-        return cluster.await(client.call(cluster.getLeader(0), IndexMethods.PULL, request))
+        PullResponse.Partition response = cluster.await(client.call(cluster.getLeader(0), IndexMethods.PULL, request))
                 .partitions()
                 .getFirst();
+        return response instanceof PullResponse.InTerm inTerm ? inTerm.intents() : response;
     }
 
     private PullResponse.Intents pullIntents(long appliedPosition, long durablePosition) {

@@ -348,11 +348,60 @@ class RecoveryTraceTest {
 
     /** The write involves only partition 1, so no other partition has a digest of it. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void lostCommitOfOnePartitionWaitsForConsent() {
-        restoreOldDisk(storage2, () -> addVertex(1, KEY, "lost"));
+    void lostCommitThatAnIndexReplicaHasAppliedWaitsForConsent() {
+        restoreOldDisk(storage2, () -> {
+            addVertex(1, KEY, "lost");
+            assertThat(front.find("lost")).hasSize(1);
+        });
 
         assertThat(pollRecovery(List.of()).listLostPartitions()).containsExactly(1);
+
+        pollRecovery(List.of(1));
+        cluster.runForSeconds(4);
+        storage2.crash();
+        cluster.startStorageNode(storage2);
+        cluster.runForSeconds(4);
+        assertThat(front.find("lost")).isEmpty();
+    }
+
+    @Test
+    void lostUnindexedCommitWaitsForConsentAfterThePeriodicCommit() {
+        restoreOldDisk(storage2, () -> {
+            addVertex(1, "unindexed", "lost");
+            cluster.runForSeconds(31);
+        });
+
+        assertThat(pollRecovery(List.of()).listLostPartitions()).containsExactly(1);
+    }
+
+    /** A known limit: no other partition and no index replica has a trace of the write yet. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void lostRecentUnindexedCommitOfOnePartitionWaitsForConsent() {
+        restoreOldDisk(storage2, () -> addVertex(1, "unindexed", "lost"));
+
+        assertThat(pollRecovery(List.of()).listLostPartitions()).containsExactly(1);
+    }
+
+    @Test
+    void dropsOnlyTheIndexThatARestoredValueDoesNotFit() {
+        SchemaSpec.Index ageIndex = Front.createIndex("age", IndexType.LONG, false);
+        SchemaSpec.Index cityIndex = Front.createIndex("city", IndexType.STRING, false);
+        ElementId vertex = addVertex(1, "age", "thirty");
+        loseWrites(storage2, () -> {
+            front.write(transaction -> transaction.setProperty(vertex, "age", Front.toProperties(30L)));
+            assertThat(front.applySchema(Front.STRING_INDEX, EMAIL_INDEX, ageIndex, cityIndex))
+                    .isEmpty();
+        });
+        front.run(front.view::getSnapshotTimestamp);
+
+        assertThat(front.view.getMap().schema().indexes())
+                .flatExtracting(IndexDefinition::properties)
+                .containsExactlyInAnyOrder(KEY, EMAIL, "city");
+        assertThat(front.applySchema(Front.STRING_INDEX, EMAIL_INDEX, ageIndex, cityIndex))
+                .singleElement()
+                .asString()
+                .contains("does not fit", vertex.toString());
     }
 
     @Test

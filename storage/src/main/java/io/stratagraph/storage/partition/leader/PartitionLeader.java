@@ -27,6 +27,7 @@ public final class PartitionLeader {
     public final BarrierService barriers;
     public final PrepareService prepares;
     public final ResolveService resolutions;
+    public final HistoryService history;
     public final PullService pulls;
     public final FeedService feed;
     public final RecoveryService recovery;
@@ -44,7 +45,8 @@ public final class PartitionLeader {
         barriers = new BarrierService(term, reads, group.getTerm());
         prepares = new PrepareService(term);
         resolutions = new ResolveService(term);
-        pulls = new PullService(term);
+        history = new HistoryService(term, group);
+        pulls = new PullService(term, history);
         feed = new FeedService(term, reads);
         feedRetention = new FeedRetention(term);
         recovery = new RecoveryService(term);
@@ -96,6 +98,7 @@ public final class PartitionLeader {
                 case Command.Split(SplitStep step) -> splits.onStepApplied(step);
                 case Command.RaiseWatermark watermark -> continueClaimExpiry(watermark);
                 case Command.AdvanceRecovery _ -> followMap();
+                case Command.ReportLoss _ -> history.onLossApplied();
                 case Command.SetSchema _ -> feedRetention.markAndTrim();
                 case Command.MarkFeed _,
                         Command.TrimFeed _,

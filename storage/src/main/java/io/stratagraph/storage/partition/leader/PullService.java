@@ -35,14 +35,16 @@ public final class PullService {
     private static final int MIN_RETAINED_BYTES = 1 << 20;
 
     private final LeaderTerm term;
+    private final HistoryService history;
 
     /** The last durable position that each index replica reported in this term. */
     private final Map<String, Long> durablePositions = new HashMap<>();
 
     private long proposedTrimPosition;
 
-    PullService(LeaderTerm term) {
+    PullService(LeaderTerm term, HistoryService history) {
         this.term = term;
+        this.history = history;
         this.proposedTrimPosition = term.state.getIntentLog().getTrimmedPosition();
     }
 
@@ -76,7 +78,15 @@ public final class PullService {
                 partition.positionEpoch(), partition.appliedPosition(), request.nextIndexId())) {
             return new PullResponse.Trimmed(term.state.getIntentLog().getEnd());
         }
-        if (!request.replicaName().equals(PullRequest.NO_REPLICA)) {
+        boolean isIndexReplica = !request.replicaName().equals(PullRequest.NO_REPLICA);
+        if (isIndexReplica) {
+            PullResponse.Partition verdict = history.findVerdict(request.replicaName(), partition.appliedPosition());
+            if (verdict != null) {
+                return verdict;
+            }
+            if (partition.appliedPosition() > term.state.getIntentLog().getEnd()) {
+                return history.refusePosition(request.replicaName(), partition.appliedPosition());
+            }
             durablePositions.put(request.replicaName(), partition.durablePosition());
         }
         long readTimestamp = request.readTimestamp();
@@ -97,7 +107,7 @@ public final class PullService {
                 partition.knownSchemaVersion() == term.state.getSchema().version()
                         ? partition.knownTimestamp()
                         : PullRequest.NO_TIMESTAMP;
-        return new PullResponse.Intents(
+        PullResponse.Intents intents = new PullResponse.Intents(
                 term.state.getSchema().version(),
                 log.getEnd(),
                 loadedRecords != null ? loadedRecords : log.readAfter(partition.appliedPosition(), maxByteCount),
@@ -106,6 +116,8 @@ public final class PullService {
                         ? null
                         : collectPendingPostings(knownTimestamp, readTimestamp, PENDING_LIMIT_MULTIPLE * maxByteCount),
                 knownTimestamp == PullRequest.NO_TIMESTAMP ? Long.MAX_VALUE : term.locks.getOldestWriteTimestamp());
+        long raftTerm = term.state.getHistory().getTerm();
+        return isIndexReplica && raftTerm > 0 ? new PullResponse.InTerm(raftTerm, intents) : intents;
     }
 
     /** Returns null if the postings exceed {@code maxByteCount}, or are slow to derive. */

@@ -29,7 +29,8 @@ public sealed interface Command
                 Command.MarkFeed,
                 Command.TrimFeed,
                 Command.Confirm,
-                Command.Split {
+                Command.Split,
+                Command.ReportLoss {
     int FORMAT_VERSION = 1;
 
     /** Creates a prepare record, or commits a transaction with a single participant, unless it has a record. */
@@ -84,6 +85,9 @@ public sealed interface Command
 
     /** Advances a split of which the partition is the source or a target. */
     record Split(SplitStep step) implements Command {}
+
+    /** Stops serving, because an index replica has seen other records after {@code intentPosition}. From feature version 5. */
+    record ReportLoss(long intentPosition) implements Command {}
 
     /** The encoding of log entries. */
     final class Entries {

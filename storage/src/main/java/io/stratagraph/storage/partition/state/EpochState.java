@@ -66,6 +66,11 @@ public final class EpochState {
         return epoch;
     }
 
+    /** Returns the last epoch in which the partition has served pulls. */
+    public long getServedEpoch() {
+        return isOpen() || epochEnds.isEmpty() ? epoch : epochEnds.getLast().epoch();
+    }
+
     public Status getStatus() {
         return status;
     }
@@ -107,6 +112,11 @@ public final class EpochState {
         status = Status.RESTARTED;
         needsRepair |= newRaftEpoch != raftEpoch;
         raftEpoch = newRaftEpoch;
+    }
+
+    /** Has the effect of a restart at which the intent log ended at {@code intentLogEnd}. */
+    void applyLoss(long intentLogEnd, int nextIndexId) {
+        applyRestart(raftEpoch, intentLogEnd, nextIndexId);
     }
 
     /** After a restart only a higher epoch is accepted, so no step rests on a report from before the restart. */

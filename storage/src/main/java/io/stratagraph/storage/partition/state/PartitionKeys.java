@@ -30,7 +30,9 @@ public record PartitionKeys(int partition) {
         /** The header and the marks of the feed log, and one key per segment. Empty until the log is first turned on. */
         FEED,
         /** One key, and only in a partition that a split has read or created. */
-        SPLIT
+        SPLIT,
+        /** One key, from feature version 5: the {@link LogHistory}. */
+        HISTORY
     }
 
     public static byte[] getMetadataPrefix() {

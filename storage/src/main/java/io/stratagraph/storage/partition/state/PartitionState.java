@@ -41,6 +41,7 @@ public final class PartitionState implements AutoCloseable {
     private final FeedLog feedLog;
     private final EpochState epochState;
     private final SplitState split;
+    private final LogHistory history;
     private final Consumer<IntentRecord> intentSink;
     private final ApplyBudget.Share applyShare;
 
@@ -97,6 +98,7 @@ public final class PartitionState implements AutoCloseable {
         graph = context.engine().open(keys.getPrefix(Section.GRAPH));
         graph.setSchema(schema);
         split = new SplitState(this, keys, context.store());
+        history = new LogHistory(keys, context.store());
     }
 
     public void apply(Command command) {
@@ -131,6 +133,7 @@ public final class PartitionState implements AutoCloseable {
                 }
             }
             case Command.AdvanceRecovery advance -> applyRecoveryStep(advance.step());
+            case Command.ReportLoss loss -> applyLoss(loss.intentPosition());
             case Command.NarrowSlots(SlotRange slots) ->
                 storedSlots = slots.isNarrowerThan(storedSlots) ? slots : storedSlots;
             case Command.TrimIntents trim -> intentLog.trim(trim.position());
@@ -205,6 +208,14 @@ public final class PartitionState implements AutoCloseable {
         epochState.applyRestart(election.epoch(), intentLog.getEnd(), schema.nextIndexId());
     }
 
+    private void applyLoss(long intentPosition) {
+        if (epochState.getStatus() == RecoveryMethods.Status.SERVING) {
+            endFeedEpoch();
+            epochState.applyLoss(intentPosition, schema.nextIndexId());
+            history.setReportedLoss(true);
+        }
+    }
+
     private void applyRecoveryStep(RecoveryMethods.Step step) {
         if (!epochState.acceptsStep(step)) {
             return;
@@ -220,6 +231,7 @@ public final class PartitionState implements AutoCloseable {
         if (step.status() == RecoveryMethods.Status.REPAIRING) {
             // The record of an earlier attempt may be lost, so its coordinator must not be told that it aborted.
             lowWatermark = Math.max(lowWatermark, step.timestamp());
+            history.setReportedLoss(false);
         }
     }
 
@@ -380,6 +392,7 @@ public final class PartitionState implements AutoCloseable {
         prepared.writeChanges(batch);
         outcomes.writeChanges(batch);
         split.writeChanges(batch);
+        history.writeChanges(batch);
         return new Changes(
                 appliedIndex,
                 batch,
@@ -437,6 +450,10 @@ public final class PartitionState implements AutoCloseable {
         return epochState;
     }
 
+    public LogHistory getHistory() {
+        return history;
+    }
+
     public IntentLog getIntentLog() {
         return intentLog;
     }
@@ -460,6 +477,13 @@ public final class PartitionState implements AutoCloseable {
 
     public long getAppliedIndex() {
         return appliedIndex;
+    }
+
+    /** Precedes the commands of each entry. */
+    public void recordTerm(long term) {
+        if (featureVersion.hasLogHistory()) {
+            history.recordTerm(term, intentLog.getEnd());
+        }
     }
 
     public void setAppliedIndex(long index) {

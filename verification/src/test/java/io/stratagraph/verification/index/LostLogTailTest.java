@@ -1,0 +1,118 @@
+package io.stratagraph.verification.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stratagraph.model.FeatureVersion;
+import io.stratagraph.model.VersionRange;
+import io.stratagraph.protocol.cluster.ClusterShape;
+import io.stratagraph.protocol.cluster.MajorityRecovery;
+import io.stratagraph.simulation.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A partition loses writes in an ordinary election, because a replica returns to a recent snapshot of its machine's memory. */
+class LostLogTailTest {
+    private static final int VERTEX_COUNT = 20;
+    private static final int LOST_COUNT = 5;
+
+    private IndexCluster cluster;
+    private Front front;
+
+    /** A known limit: no clock and no replica tells this from a restart of a follower while the third was briefly cut off. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void keepsAcknowledgedWrites() {
+        startCluster(FeatureVersion.LATEST);
+        loseWrites(() -> {});
+
+        assertThat(pollRecovery(List.of())).isEmpty();
+        assertThat(front.find("lost")).hasSize(LOST_COUNT);
+    }
+
+    /** With {@code isPassed}, the new log passes the position of the index replicas while those are stopped. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void evidenceOfAnIndexReplicaNeedsConsentAndSearchesAreExactAfterwards(boolean isPassed) {
+        startCluster(FeatureVersion.LATEST);
+        loseWrites(() -> {
+            if (isPassed) {
+                // An idle replica makes its checkpoint durable.
+                cluster.runForSeconds(21);
+                cluster.indexNodes.forEach(SimulatedNode::kill);
+            }
+        });
+        if (isPassed) {
+            front.setAll(VERTEX_COUNT, "other");
+            front.setAll(VERTEX_COUNT, "later");
+            cluster.indexNodes.forEach(cluster::startIndexNode);
+        }
+        cluster.runForSeconds(8);
+
+        assertThat(pollRecovery(List.of())).containsExactly(0);
+
+        pollRecovery(List.of(0));
+        cluster.runForSeconds(5);
+        front.setAll(VERTEX_COUNT, "later");
+        assertSearchesAreExact();
+    }
+
+    @Test
+    void indexReplicaThatIsAheadRebuildsBeforeTheFinalization() {
+        startCluster(FeatureVersion.ONLINE_GROWTH);
+        loseWrites(() -> {});
+
+        front.setAll(VERTEX_COUNT, "later");
+
+        assertSearchesAreExact();
+    }
+
+    private void startCluster(FeatureVersion version) {
+        cluster = new IndexCluster(1, new ClusterShape(3, 2, 1, 3, 2), new VersionRange(1, version.getNumber()));
+        front = cluster.addFront(false);
+        front.applySchema(Front.STRING_INDEX);
+        front.addVertices(VERTEX_COUNT, _ -> "first");
+        cluster.runForSeconds(2);
+    }
+
+    private void loseWrites(Runnable beforeLoss) {
+        List<SimulatedNode> replicas = new ArrayList<>(cluster.storageNodes);
+        SimulatedNode leader = cluster.getLeader(0);
+        replicas.remove(leader);
+        SimulatedNode restored = replicas.getFirst();
+        cluster.simulation.getNetwork().isolate(replicas.getLast());
+        Runnable restoreMachine = restored.captureMachine();
+        cluster.runForSeconds(2);
+        front.setAll(LOST_COUNT, "lost");
+        assertThat(front.find("lost")).hasSize(LOST_COUNT);
+        beforeLoss.run();
+
+        leader.crash();
+        leader.wipeDisk();
+        restored.kill();
+        restoreMachine.run();
+        cluster.startStorageNode(restored);
+        cluster.simulation.getNetwork().heal();
+        cluster.runForSeconds(8);
+        cluster.startStorageNode(leader);
+        cluster.runForSeconds(8);
+    }
+
+    private void assertSearchesAreExact() {
+        assertThat(front.find("later"))
+                .containsExactlyInAnyOrderElementsOf(
+                        LongStream.range(0, VERTEX_COUNT).boxed().toList());
+        front.assertAllReplicasExact();
+    }
+
+    private List<Integer> pollRecovery(List<Integer> acceptedPartitions) {
+        return front.run(() -> front.view
+                        .createMajorityRecovery()
+                        .poll(new MajorityRecovery.Request(List.of(), acceptedPartitions, 0)))
+                .listLostPartitions();
+    }
+}
