@@ -66,6 +66,11 @@ public interface StateMachine {
         return false;
     }
 
+    /** Returns whether a deferred resume also completes when another voter reports itself as active in a Raft message. */
+    default boolean resumesBesideActiveVoter() {
+        return false;
+    }
+
     /**
      * Returns the silence after which two of three voters deactivate the third, or empty for never. The two then survive
      * a reboot of either, but the third cannot replace one of them until it has returned and caught up.

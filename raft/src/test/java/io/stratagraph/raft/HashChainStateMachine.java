@@ -23,6 +23,7 @@ final class HashChainStateMachine implements StateMachine {
         final Map<Long, String> leadersByTerm = new TreeMap<>();
         final Set<Long> reportedEpochs = new TreeSet<>();
         int installCount;
+        boolean defersResume;
         Optional<Duration> deactivationDelay = Optional.empty();
     }
 
@@ -163,5 +164,15 @@ final class HashChainStateMachine implements StateMachine {
         if (!condition) {
             throw new IllegalStateException("Node " + nodeName + " " + violation);
         }
+    }
+
+    @Override
+    public boolean defersResume() {
+        return history.defersResume;
+    }
+
+    @Override
+    public boolean resumesBesideActiveVoter() {
+        return true;
     }
 }

@@ -99,17 +99,75 @@ class RestartRecordTest {
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void memorySnapshotWithoutTheLastAcknowledgedEntryElectsNobody() {
-        simulation.getNetwork().isolate(third.node);
-        Runnable restoreMachine = follower.node.captureMachine();
-        cluster.replicateCommands(0, 1, 10);
+        restoreFollowerAfterAnEntry(() -> {});
+        requireNoLeader();
+    }
 
+    @Test
+    void memorySnapshotOfOverAMinuteAgoElectsNobody() {
+        restoreFollowerAfterAnEntry(() -> simulation.runFor(Duration.ofSeconds(61)));
+        requireNoLeader();
+    }
+
+    @Test
+    void memorySnapshotElectsNobodyBesideAnotherRestartedReplica() {
+        cluster.histories.getFirst().defersResume = true;
+        restoreFollowerAfterAnEntry(() -> {
+            third.node.kill();
+            third.start();
+        });
+        requireNoLeader();
+
+        leader.start();
+        cluster.waitUntilConverged(0);
+    }
+
+    /** Its clocks and connections are those of a running process that returns from a snapshot. */
+    @Test
+    void processThatHasSkippedAMinuteAndLostItsConnectionsElectsNobody() {
+        follower.node.pause();
         leader.node.crash();
+        simulation.runFor(Duration.ofMillis(100));
+        follower.node.resetConnections();
+        follower.node.setWallClockError(Duration.ofSeconds(61));
+        follower.node.resume();
+
+        requireNoLeader();
+    }
+
+    @Test
+    void longPauseAndStepOfTheClockKeepAReplicaActive() {
+        third.node.crash();
+        follower.node.pause();
+        simulation.runFor(Duration.ofSeconds(90));
+        follower.node.resume();
+        cluster.replicateCommands(0, 1, 10);
+        simulation.runFor(Duration.ofSeconds(5));
+
+        cluster.members.forEach(member -> member.node.setWallClockError(Duration.ofHours(1)));
+        simulation.runFor(Duration.ofSeconds(5));
+        follower.node.resetConnections();
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(cluster.findLeader(0)).isPresent();
+    }
+
+    @Test
+    void deferredResumeCompletesBesideARunningReplica() {
+        cluster.histories.getFirst().defersResume = true;
+        followerAndLeaderResumeWhileTheThirdReplicaIsDown();
+    }
+
+    @Test
+    void leaderSendsAgainWhatAFollowerHasAcknowledgedAndForgotten() {
+        Runnable restoreMachine = follower.node.captureMachine();
+        cluster.replicateCommands(0, 3, 10);
+        simulation.runFor(Duration.ofSeconds(1));
         follower.node.kill();
         restoreMachine.run();
         follower.start();
-        simulation.getNetwork().heal();
 
-        requireNoLeader();
+        cluster.waitUntilConverged(0);
     }
 
     @Test
@@ -137,6 +195,18 @@ class RestartRecordTest {
         follower.start();
 
         requireNoLeader();
+    }
+
+    private void restoreFollowerAfterAnEntry(Runnable beforeRestore) {
+        simulation.getNetwork().isolate(third.node);
+        Runnable restoreMachine = follower.node.captureMachine();
+        cluster.replicateCommands(0, 1, 10);
+        leader.node.crash();
+        follower.node.kill();
+        beforeRestore.run();
+        restoreMachine.run();
+        follower.start();
+        simulation.getNetwork().heal();
     }
 
     private static void restartWithDisk(Member member, DiskImage disk) {

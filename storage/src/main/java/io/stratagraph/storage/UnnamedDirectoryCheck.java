@@ -4,7 +4,9 @@ import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.IdentityFile;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
+import io.stratagraph.protocol.cluster.Recovery;
 import io.stratagraph.runtime.NodeRuntime;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -53,6 +55,16 @@ final class UnnamedDirectoryCheck implements Consumer<ClusterMap> {
             String message =
                     "The data directory holds partitions=%s, but node=%s has partitions=%s. Correct --data-directory or --name; nothing was deleted. If both are right, move the directory aside and start with an empty one. Do not delete it: it may hold the replicas of another node or cluster."
                             .formatted(storedPartitions, nodeName, assignedPartitions);
+            runtime.failNode(message, null);
+            throw new IllegalStateException(message);
+        }
+        // Every replica takes part in the first elections after the upgrade, and the cluster serves only after those.
+        if (map.recovery().isServing()
+                && map.recovery().epoch() != Recovery.FIRST_EPOCH
+                && !Collections.disjoint(assignedPartitions, storedPartitions)) {
+            String message =
+                    "The data directory of node=%s is from release 0.1.0, but the cluster has been upgraded without it, so it is an old copy or belongs to another cluster. Correct --data-directory; nothing was deleted. If it is right, move the directory aside and start with an empty one."
+                            .formatted(nodeName);
             runtime.failNode(message, null);
             throw new IllegalStateException(message);
         }

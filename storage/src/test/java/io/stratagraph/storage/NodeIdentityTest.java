@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Starts simulated nodes with the wrong data directory, metadata list or name. */
 class NodeIdentityTest {
@@ -101,9 +100,7 @@ class NodeIdentityTest {
         moved.startUntilReady(moved.machines.get("storage6"), "storage6");
     }
 
-    /** A known issue: nothing but addresses names the cluster in a directory of release 0.1.0. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void refusesTheUnnamedDirectoryOfAnotherClusterWithTheSameAddresses() {
         Cluster second = new Cluster(new Simulation(2), "first");
         SimulatedNode machine = first.crashNode("storage5");
@@ -114,7 +111,7 @@ class NodeIdentityTest {
         first.startNode(machine, "storage5");
         simulation.runFor(TIMEOUT);
 
-        assertThat(machine.getFailureMessage()).isPresent();
+        assertThat(machine.getFailureMessage()).get().asString().contains("upgraded without it");
     }
 
     @Test

@@ -55,6 +55,7 @@ public final class ClusterView implements AutoCloseable {
     private final DecommissionedNodes decommissionedNodes;
     private final NodeReadiness readiness;
     private final RequestLeases leases;
+    private final FirstMapCheck firstMapCheck;
     private final List<Consumer<ClusterMap>> listeners = new ArrayList<>();
     private final NodeAddresses addresses;
 
@@ -79,6 +80,7 @@ public final class ClusterView implements AutoCloseable {
         this.decommissionedNodes = new DecommissionedNodes(runtime, this);
         this.readiness = new NodeReadiness(runtime.getLoop(), config);
         this.leases = new RequestLeases(runtime, this::getMap);
+        this.firstMapCheck = new FirstMapCheck(runtime.getRpc(), this);
         runtime.getRpc().getMembership().addRefusalListener(runtime.getLoop(), peer -> {
             if (!isReady()) {
                 selector.onPeerRefused(peer);
@@ -535,6 +537,15 @@ public final class ClusterView implements AutoCloseable {
         }
         return FeatureVersionFile.requireSupport(runtime, config, version)
                 && runtime.getRpc().getMembership().getFormatGate().tryAdmit(version);
+    }
+
+    /** Returns false while a front server without a map checks {@code newMap}; see {@link FirstMapCheck}. */
+    boolean admitsHistory(@Nullable ClusterMap newMap) {
+        return newMap == null
+                || map.isPlaced()
+                || !newMap.isPlaced()
+                || config.node().role() != NodeRole.FRONT
+                || firstMapCheck.pollCheck(newMap);
     }
 
     /** Takes the addresses of unknown nodes from a map that is not confirmed, to reach the voters that can confirm it. */

@@ -452,7 +452,8 @@ final class TimestampClient {
                             && !isSuperseded(grant)
                             && isConfirmed(grant, reply.response.term())
                             && !view.isDecommissioned(reply.nodeName)
-                            && view.admitsFormat(grant.map())) {
+                            && view.admitsFormat(grant.map())
+                            && view.admitsHistory(grant.map())) {
                         acceptGrant(reply.nodeName, grant, reply.stableTimestamp);
                         return;
                     }
@@ -467,6 +468,9 @@ final class TimestampClient {
         private boolean isConfirmed(Grant grant, long term) {
             int confirmationCount = 0;
             for (Reply reply : replies) {
+                if (view.isDecommissioned(reply.nodeName)) {
+                    continue;
+                }
                 for (Voter voter : grant.voters()) {
                     if (reply.response.term() <= term && voter.isActiveIn(reply.nodeName, reply.response)) {
                         confirmationCount++;

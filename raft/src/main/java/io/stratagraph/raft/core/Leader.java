@@ -402,6 +402,11 @@ public final class Leader {
 
     private void onRejected(Progress follower, AppendRejected rejected) {
         long index = rejected.rejectedIndex();
+        if (index == follower.nextIndex - 1 && index == follower.matchIndex) {
+            // The follower denies an entry that it has acknowledged, as after a memory snapshot. Sending it again is
+            // harmless in any case.
+            follower.matchIndex = 0;
+        }
         boolean isOutdated = index <= follower.matchIndex || (follower.isProbing && index != follower.nextIndex - 1);
         if (!isOutdated) {
             LogPosition hint = rejected.hint();

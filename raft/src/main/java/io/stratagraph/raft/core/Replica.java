@@ -82,6 +82,7 @@ public final class Replica {
     private long leaderlessTicks;
 
     private boolean isSoleVoterAllowed;
+    private boolean resumesBesideActiveVoter;
 
     public Replica(
             int groupId,
@@ -138,6 +139,19 @@ public final class Replica {
         }
     }
 
+    /** See {@link io.stratagraph.raft.StateMachine#resumesBesideActiveVoter}. */
+    public void allowResumeBesideActiveVoter() {
+        resumesBesideActiveVoter = true;
+    }
+
+    /** Makes this replica recovering, as after a reboot, because its memory and its disk may have returned to an earlier state. */
+    public void replaceIncarnation(long newIncarnation, String cause) {
+        follower = null;
+        stepDown(cause);
+        incarnation = newIncarnation;
+        setActivationIndex(0, cause);
+    }
+
     /** Has no effect unless the resume is deferred. */
     void completeResume(String cause) {
         if (isResumeDeferred) {
@@ -172,6 +186,11 @@ public final class Replica {
             }
             case VoteRequest request -> {
                 consents.recordMessage(sender);
+                if (isResumeDeferred && resumesBesideActiveVoter && request.isPreVote() && message.term() > getTerm()) {
+                    // A request does not say whether its sender is active, but the denial of a pre-vote for an old term
+                    // does.
+                    sendResponse(sender, message, new VoteRequest(true, log.getLastPosition(), false));
+                }
                 if (isAddressed || message.toIncarnation() == Message.ANY_INCARNATION) {
                     elector.onVoteRequest(sender, message, request);
                 }
@@ -179,6 +198,11 @@ public final class Replica {
             case VoteResponse response -> {
                 consents.recordMessage(sender);
                 if (isAddressed) {
+                    if (resumesBesideActiveVoter
+                            && configuration.isVoter(sender)
+                            && countsAsActive(sender, message.fromIncarnation(), response.activationIndex())) {
+                        resumeBesideVoter(sender, message.term());
+                    }
                     elector.onVoteResponse(sender, message, response);
                 }
             }

@@ -42,6 +42,7 @@ public final class DefaultRaftHost implements RaftHost {
 
     private static final long RECENT_SYNC_NANOS = 10 * Timing.TICK_NANOS;
     private static final int CHECKPOINT_REQUEST_TICKS = 20;
+    private static final int RECORD_RENEWAL_TICKS = 100;
     private static final int OVERLOAD_TICKS_PER_STALL_TICK = 3;
 
     private final NodeRuntime runtime;
@@ -50,6 +51,7 @@ public final class DefaultRaftHost implements RaftHost {
     private final RaftOptions options;
     private final PeerTransport transport;
     private final StallMonitor stallMonitor;
+    private final AbsenceMonitor absenceMonitor;
     private final ReplicationPacer pacer;
     private final ArrayDeque<Runnable> proposalTasks = new ArrayDeque<>();
     private final Set<String> appendReceivers = new TreeSet<>();
@@ -91,6 +93,7 @@ public final class DefaultRaftHost implements RaftHost {
         this.transport = new PeerTransport(rpc, nodeName, address, addressResolver);
         this.restartRecords = new RestartRecords(runtime, nodeName);
         this.stallMonitor = new StallMonitor(loop.getNanos());
+        this.absenceMonitor = new AbsenceMonitor(runtime.getEpochMillis());
         // Of several loops, one runs only the metadata partition.
         this.pacer = new ReplicationPacer(
                 loop,
@@ -290,6 +293,10 @@ public final class DefaultRaftHost implements RaftHost {
         tickCount++;
         transport.tick();
         stallMonitor.onTick(tickCount, loop.getNanos());
+        absenceMonitor.onTick(runtime.getEpochMillis());
+        if (tickCount % RECORD_RENEWAL_TICKS == 0 && !absenceMonitor.hasSkippedTime()) {
+            groups.keySet().forEach(restartRecords::renewRecord);
+        }
         transport.forEachSenderInTransit((sender, sendTimeMicros) ->
                 groups.values().forEach(group -> group.onMessageInTransit(sender, sendTimeMicros)));
         for (HostedGroup group : List.copyOf(groups.values())) {
@@ -322,6 +329,11 @@ public final class DefaultRaftHost implements RaftHost {
     }
 
     private void receiveMessage(RpcPeer connection, Envelope envelope) {
+        if (transport.isKnownConnection(envelope.sender(), connection)) {
+            absenceMonitor.onMessageOfKnownConnection();
+        } else if (absenceMonitor.onMessageOfNewConnection(runtime.getEpochMillis())) {
+            List.copyOf(groups.values()).forEach(HostedGroup::distrustState);
+        }
         HostedGroup group = groups.get(envelope.message().groupId());
         if (transport.acceptEnvelope(connection, envelope)
                 && group != null

@@ -82,7 +82,11 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
         host.getRestartRecords()
                 .readRecord(getGroupId())
                 .ifPresent(record -> replica.tryResume(record, stateMachine.defersResume()));
+        if (stateMachine.resumesBesideActiveVoter()) {
+            replica.allowResumeBesideActiveVoter();
+        }
         updateRestartRecord(replica.getRecordedActivationIndex());
+        host.getRestartRecords().renewRecord(getGroupId());
         log.setSyncListener(() -> {
             updateRestartRecord(isClosed ? 0 : replica.getRecordedActivationIndex());
             advanceCommitIndex();
@@ -359,6 +363,15 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
         if (silenceMicros >= 0 && silenceMicros < MAX_SENDER_SILENCE_MICROS) {
             replica.onMessageInTransit(sender);
         }
+    }
+
+    /** See {@link AbsenceMonitor}. */
+    void distrustState() {
+        replica.replaceIncarnation(
+                createRandomId(),
+                "the process has skipped over %d ms and lost its connections"
+                        .formatted(AbsenceMonitor.MAX_ABSENCE_MILLIS));
+        endOutdatedLeadership();
     }
 
     void sendEntries(String receiver) {

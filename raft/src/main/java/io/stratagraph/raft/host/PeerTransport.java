@@ -97,6 +97,12 @@ final class PeerTransport {
         return peer.reportedAddress != null ? peer.reportedAddress : resolved;
     }
 
+    /** Returns whether the last message of {@code sender} arrived on {@code connection} too. */
+    boolean isKnownConnection(String sender, RpcPeer connection) {
+        Peer peer = peers.get(sender);
+        return peer != null && peer.inboundConnectionId == connection.getConnectionId();
+    }
+
     void tick() {
         peers.values().forEach(peer -> peer.holdTicks = Math.max(0, peer.holdTicks - 1));
     }

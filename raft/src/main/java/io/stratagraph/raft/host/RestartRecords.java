@@ -6,6 +6,7 @@ import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.raft.core.RestartRecord;
 import io.stratagraph.runtime.BootStore;
 import io.stratagraph.runtime.NodeRuntime;
+import java.nio.ByteBuffer;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +30,10 @@ final class RestartRecords {
         this.nodeName = nodeName;
     }
 
+    /** Returns no record whose process last ran long ago, since it may have returned with a snapshot of the machine's memory. */
     Optional<RestartRecord> readRecord(int groupId) {
         return openStore()
+                .filter(opened -> !isExpired(opened, groupId))
                 .map(opened -> opened.read(getSlot(groupId)))
                 .filter(value -> value.length > 0)
                 .map(CODEC::fromBytes);
@@ -41,6 +44,28 @@ final class RestartRecords {
         openStore()
                 .ifPresent(
                         opened -> opened.write(getSlot(groupId), record == null ? new byte[0] : CODEC.toBytes(record)));
+    }
+
+    /** Notes that the replica of {@code groupId} runs now. */
+    void renewRecord(int groupId) {
+        openStore()
+                .ifPresent(opened -> opened.write(
+                        getTimeSlot(groupId),
+                        ByteBuffer.allocate(Long.BYTES)
+                                .putLong(runtime.getEpochMillis())
+                                .array()));
+    }
+
+    /** A record of release 0.4.0 has no time. */
+    private boolean isExpired(BootStore opened, int groupId) {
+        byte[] time = opened.read(getTimeSlot(groupId));
+        return time.length == Long.BYTES
+                && runtime.getEpochMillis() - ByteBuffer.wrap(time).getLong() > AbsenceMonitor.MAX_ABSENCE_MILLIS;
+    }
+
+    /** No group has an id below -1, so those slots are free. */
+    private static int getTimeSlot(int groupId) {
+        return getSlot(-3 - groupId);
     }
 
     private Optional<BootStore> openStore() {

@@ -177,6 +177,17 @@ final class PartitionReplica implements StateMachine {
         return loaded != null && !loaded.writer.isCapturePending();
     }
 
+    /** A restart record returns with a snapshot of its machine's memory, so records alone must not make a majority. */
+    @Override
+    public boolean defersResume() {
+        return true;
+    }
+
+    @Override
+    public boolean resumesBesideActiveVoter() {
+        return true;
+    }
+
     @Override
     public Optional<Duration> findDeactivationDelay() {
         return loaded != null && loaded.state.getFeatureVersion().hasDeactivation()

@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restarted processes are a majority of the metadata partition only beside a running voter, or together with all voters. */
 @Tag("slow")
@@ -113,7 +114,8 @@ class RestartedMetadataMajorityTest {
                 .contains("the metadata partition", "Start the unreachable nodes", "`node decommission storage3`");
 
         if (isThirdVoterLost) {
-            cluster.pollRecovery(List.of("storage3"), List.of());
+            // The first poll resumes the metadata partition, and a later one the data partitions.
+            IntStream.range(0, 4).forEach(_ -> cluster.pollRecovery(List.of("storage3"), List.of()));
         } else {
             cluster.startNode("storage3");
         }
@@ -138,6 +140,50 @@ class RestartedMetadataMajorityTest {
 
         assertThat(cluster.getMap().recovery().epoch()).isEqualTo(epoch);
         cluster.assertAcknowledgedVerticesExist();
+    }
+
+    @Test
+    void newFrontServerThatReachesARemainingNodeFollowsNoMajorityThatWasOnlyCutOff() {
+        ClusterView view = startFrontBesideCutOffMajority(true);
+
+        assertThat(view.isReady()).isTrue();
+        assertThat(view.getMap().listDecommissionedNames()).containsExactlyInAnyOrder("storage1", "storage2");
+    }
+
+    /** A known limit: on its side of the partition, this is a cluster whose third node is down. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void newFrontServerThatIsCutOffWithADecommissionedMajorityDoesNotFollowIt() {
+        assertThat(startFrontBesideCutOffMajority(false).isReady()).isFalse();
+    }
+
+    private ClusterView startFrontBesideCutOffMajority(boolean reachesRemainingNodes) {
+        startCluster(1, 3, FeatureVersion.LATEST);
+        List<SimulatedNode> majority = List.of(cluster.machines.get("storage1"), cluster.machines.get("storage2"));
+        SimulatedNode front = cluster.simulation.addNode("front2");
+        cluster.simulation.getNetwork().addInterceptor(message -> {
+            boolean hasFront =
+                    message.getSource().equals(front) || message.getTarget().equals(front);
+            long majorityCount = Stream.of(message.getSource(), message.getTarget())
+                    .filter(majority::contains)
+                    .count();
+            if (!hasFront) {
+                return majorityCount == 1;
+            }
+            if (majorityCount == 0 && reachesRemainingNodes) {
+                // The abandoned majority is the first to respond.
+                cluster.simulation.schedule(Duration.ofMillis(20).toNanos(), message::deliver);
+            }
+            return majorityCount == 0;
+        });
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        cluster.acceptDataLoss("storage1", "storage2");
+        majority.forEach(_ -> cluster.addNode());
+        cluster.decommission("storage1", "storage2");
+
+        ClusterView view = cluster.startFront(front);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        return view;
     }
 
     private void startCluster(int seed, int voterCount, FeatureVersion featureVersion) {

@@ -156,8 +156,6 @@ public final class SeedRun {
                     .run();
             executeOperation(workload.readEverything());
             feed.restoreLostSchema();
-            schemaOperator.resumeLostBuild(
-                    cluster.getReadyFronts().getFirst().view().getMap().schema());
         }
 
         if (upgrade != null) {

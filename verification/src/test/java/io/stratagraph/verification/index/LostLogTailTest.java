@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.VersionRange;
+import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.MajorityRecovery;
+import io.stratagraph.protocol.cluster.PartitionPlacement;
 import io.stratagraph.simulation.SimulatedNode;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -67,6 +70,35 @@ class LostLogTailTest {
         loseWrites(() -> {});
 
         front.setAll(VERTEX_COUNT, "later");
+
+        assertSearchesAreExact();
+    }
+
+    @Test
+    void keepsAcknowledgedWritesIfTheLaggingReplicaHasRestartedToo() {
+        cluster = new IndexCluster(1, new ClusterShape(6, 2, 6, 3, 2));
+        front = cluster.addFront(false);
+        ClusterMap map = front.view.getMap();
+        PartitionPlacement placement = map.partitions().stream()
+                .filter(candidate -> Collections.disjoint(
+                        candidate.replicas(), map.metadata().replicas()))
+                .findFirst()
+                .orElseThrow();
+        List<SimulatedNode> replicas = cluster.storageNodes.stream()
+                .filter(node -> placement.replicas().contains(node.getName()))
+                .toList();
+        front.applySchema(Front.STRING_INDEX);
+        front.addVertices(VERTEX_COUNT, _ -> "first");
+        Runnable restoreMachine = replicas.get(1).captureMachine();
+        replicas.get(2).kill();
+        front.setAll(VERTEX_COUNT, "later");
+
+        replicas.forEach(SimulatedNode::kill);
+        restoreMachine.run();
+        replicas.subList(1, 3).forEach(cluster::startStorageNode);
+        cluster.runForSeconds(8);
+        cluster.startStorageNode(replicas.getFirst());
+        cluster.runForSeconds(8);
 
         assertSearchesAreExact();
     }

@@ -405,6 +405,29 @@ class RecoveryTraceTest {
     }
 
     @Test
+    void finishesTheBuildsThatARecoveryLeavesOpen() {
+        front.startUpgrader();
+        cluster.runForSeconds(2);
+        addVertex(1, "phone", "123");
+        SchemaSpec spec = new SchemaSpec(
+                List.of(
+                        Front.STRING_INDEX,
+                        EMAIL_INDEX,
+                        Front.createIndex("city", IndexType.STRING, false),
+                        Front.createIndex("phone", IndexType.STRING, true)),
+                List.of());
+        front.run(() -> new SchemaStore(front.view).apply(spec, ApplyOptions.ALLOW_DROP));
+
+        storage1.crash();
+        cluster.startStorageNode(storage1);
+        cluster.runForSeconds(4);
+        front.publishSnapshot();
+        cluster.runForSeconds(6);
+
+        assertThat(front.view.getMap().schema().indexes()).hasSize(4).noneMatch(IndexDefinition::isBuilding);
+    }
+
+    @Test
     void restoresClaimsOfAUniqueIndexThatThePartitionHasLost() {
         IndexCluster smallCluster = new IndexCluster(1, new ClusterShape(2, 2, 1, 1, 2));
         Front client = smallCluster.addFront(false);

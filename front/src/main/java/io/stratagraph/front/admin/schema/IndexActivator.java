@@ -56,6 +56,7 @@ public final class IndexActivator {
     private final TransactionManager transactions;
     private final SchemaStore schemas;
     private final BuildSteps steps;
+    private final boolean dropsFailedIndexes;
 
     /** How far the claims of one index have come: through the posting {@code cursor}, or nowhere if it is empty. */
     private record Backfill(
@@ -64,7 +65,11 @@ public final class IndexActivator {
     }
 
     public IndexActivator(NodeRuntime runtime, ClusterView view, TransactionManager transactions) {
+        this(runtime, view, transactions, true);
+    }
 
+    IndexActivator(NodeRuntime runtime, ClusterView view, TransactionManager transactions, boolean dropsFailedIndexes) {
+        this.dropsFailedIndexes = dropsFailedIndexes;
         this.loop = runtime.getLoop();
         this.view = view;
         this.transactions = transactions;
@@ -234,9 +239,10 @@ public final class IndexActivator {
     }
 
     private CompletableFuture<BuildProgress> dropFailedIndex(IndexDefinition failed, StratagraphException error) {
-        return steps.dropFailedIndex(failed)
-                .thenApply(_ -> new BuildProgress(
-                        false, "Failed: " + failed.getName(), List.of(error.getMessage()), new byte[0]));
+        CompletableFuture<?> drop =
+                dropsFailedIndexes ? steps.dropFailedIndex(failed) : CompletableFuture.completedFuture(null);
+        return drop.thenApply(
+                _ -> new BuildProgress(false, "Failed: " + failed.getName(), List.of(error.getMessage()), new byte[0]));
     }
 
     private static String formatCount(int count) {

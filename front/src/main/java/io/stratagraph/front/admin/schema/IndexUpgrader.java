@@ -51,6 +51,7 @@ public final class IndexUpgrader implements AutoCloseable {
     private final SchemaStore schemas;
     private final BuildSteps steps;
     private final StaleClaimCleaner cleaner;
+    private final BuildResumer resumer;
 
     /** The last stored cursor that this server saw, for each rebuild whose postings are known to be built. */
     private final Map<Integer, byte[]> cursorsByIndexId = new HashMap<>();
@@ -65,11 +66,13 @@ public final class IndexUpgrader implements AutoCloseable {
         this.schemas = new SchemaStore(view);
         this.steps = new BuildSteps(runtime, view);
         this.cleaner = new StaleClaimCleaner(view, transactions);
+        this.resumer = new BuildResumer(runtime, view, transactions);
     }
 
-    /** Works whenever the map has an index of an earlier format. Also starts the {@link StaleClaimCleaner}. */
+    /** Works whenever the map has an index of an earlier format. Also starts the {@link StaleClaimCleaner} and the {@link BuildResumer}. */
     public void start() {
         cleaner.schedulePass();
+        resumer.start();
         view.addListener(_ -> loop.execute(this::runStepIfNeeded));
         runStepIfNeeded();
     }
@@ -78,6 +81,7 @@ public final class IndexUpgrader implements AutoCloseable {
     public void close() {
         isClosed = true;
         cleaner.stopPasses();
+        resumer.close();
     }
 
     private void runStepIfNeeded() {

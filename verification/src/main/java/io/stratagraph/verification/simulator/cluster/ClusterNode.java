@@ -1,5 +1,6 @@
 package io.stratagraph.verification.simulator.cluster;
 
+import io.stratagraph.front.admin.schema.BuildResumer;
 import io.stratagraph.index.IndexNode;
 import io.stratagraph.model.VersionRange;
 import io.stratagraph.protocol.cluster.ClusterView;
@@ -198,6 +199,7 @@ public final class ClusterNode {
                 new TransactionManager(
                         runtime, view, layout.forwardsIntents(), layout.readPolicy(), drawRefreshPolicy()));
         openCache(front);
+        new BuildResumer(runtime, view, front.transactions()).start();
         PeerMonitor peerMonitor = new PeerMonitor(runtime, view);
         view.start(() -> new NodeStatus(view.isReady(), List.of(), 0, List.of(), 0, 0, peerMonitor.getFailingLinks()));
         new ExpirySweeper(

@@ -6,7 +6,6 @@ import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.schema.FeedConfig;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
-import io.stratagraph.model.schema.Schema;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.admin.ApplyOptions;
 import io.stratagraph.verification.simulator.cluster.OperatorClient;
@@ -23,7 +22,6 @@ public final class SchemaOperator {
     private final OperatorClient client;
     private final RandomGenerator random;
     private CompletableFuture<?> lastChange = CompletableFuture.completedFuture(null);
-    private SchemaSpec lastSpec = new SchemaSpec(List.of(), List.of());
     private @Nullable FeedConfig feed;
 
     public SchemaOperator(SimulatedCluster cluster) {
@@ -62,13 +60,6 @@ public final class SchemaOperator {
         applySchema(new SchemaSpec(indexes, random.nextBoolean() ? Accounts.SCHEMA.edgeOrders() : List.of()));
     }
 
-    /** Applies the last schema again if a lost majority has left an index of {@code recoveredSchema} unfinished, as docs/recovery.md instructs. */
-    public void resumeLostBuild(Schema recoveredSchema) {
-        if (isIdle() && recoveredSchema.indexes().stream().anyMatch(IndexDefinition::isBuilding)) {
-            applySchema(lastSpec);
-        }
-    }
-
     /** Gives the later changes {@code newFeed}. */
     public void setFeed(@Nullable FeedConfig newFeed) {
         feed = newFeed;
@@ -81,7 +72,6 @@ public final class SchemaOperator {
     /** Applies {@code spec} after the earlier changes, and completes when those of its indexes that the feature version allows are ready. */
     public CompletableFuture<?> applySchema(SchemaSpec spec) {
         FeedConfig requestedFeed = feed;
-        lastSpec = spec;
         lastChange = lastChange
                 .thenCompose(ignored -> client.callWithRetries(front -> new SchemaStore(front.view())
                         .apply(
