@@ -24,8 +24,10 @@ class RestartRecordTest {
         cluster.waitUntilConverged(0);
     }
 
-    @Test
-    void followerAndLeaderResumeWhileTheThirdReplicaIsDown() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void followerAndLeaderResumeWhileTheThirdReplicaIsDown(boolean defersResume) {
+        cluster.histories.getFirst().defersResume = defersResume;
         third.node.crash();
         for (Member member : List.of(follower, leader, follower)) {
             cluster.replicateCommands(0, 100, 1000);
@@ -150,12 +152,6 @@ class RestartRecordTest {
         simulation.runFor(Duration.ofSeconds(2));
 
         assertThat(cluster.findLeader(0)).isPresent();
-    }
-
-    @Test
-    void deferredResumeCompletesBesideARunningReplica() {
-        cluster.histories.getFirst().defersResume = true;
-        followerAndLeaderResumeWhileTheThirdReplicaIsDown();
     }
 
     @Test
