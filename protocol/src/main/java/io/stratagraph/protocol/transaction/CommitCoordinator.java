@@ -117,6 +117,11 @@ public final class CommitCoordinator {
                 - groupByPartition(request).size();
     }
 
+    /** Like {@link #commit} for a request without mutations, which that would skip. Its participants record it, and no change feed does. */
+    public CompletableFuture<CommitResult> commitConditions(CommitRequest request) {
+        return commitWithinWindows(request, null, loop.getNanos());
+    }
+
     private CompletableFuture<CommitResult> startCommit(CommitRequest request, @Nullable CommitCheck check) {
         if (request.mutations().isEmpty()) {
             return CompletableFuture.completedFuture(new CommitResult.Committed(request.startTimestamp(), NO_INTENTS));

@@ -2,12 +2,10 @@ package io.stratagraph.storage.metadata;
 
 import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.graph.ClaimKey;
-import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.transaction.CommitCoordinator;
-import io.stratagraph.protocol.transaction.CommitOrigin;
 import io.stratagraph.protocol.transaction.CommitRequest;
 import io.stratagraph.protocol.transaction.CommitResult;
 import io.stratagraph.runtime.NodeRuntime;
@@ -45,19 +43,14 @@ final class CommonCommit {
                     ClusterMap map = view.getMap();
                     List<ClaimKey> keys = findKeyPerPartition(map.slots());
                     return new CommitCoordinator(runtime, view)
-                            .commit(new CommitRequest(
+                            .commitConditions(new CommitRequest(
                                     timestamp,
                                     map.schema().version(),
-                                    List.of(new Mutation.RemoveClaim(keys.getFirst())),
+                                    List.of(),
                                     keys.stream()
                                             .<ReadCondition>map(ReadCondition.Claim::new)
                                             .toList(),
-                                    List.of(),
-                                    runtime.getLoop().getNanos() + TIMEOUT_NANOS,
-                                    false,
-                                    map.schema().feed() == null
-                                            ? null
-                                            : new CommitOrigin("", runtime.getEpochMillis(), Map.of())));
+                                    runtime.getLoop().getNanos() + TIMEOUT_NANOS));
                 })
                 .thenApply(result -> result instanceof CommitResult.Committed committed
                         ? OptionalLong.of(committed.commitTimestamp())

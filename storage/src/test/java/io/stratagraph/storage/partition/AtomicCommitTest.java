@@ -230,9 +230,10 @@ class AtomicCommitTest {
         for (int i = 0; i < 20; i++) {
             client.commit(setValue(first, i), setValue(second, i));
         }
-        cluster.runForMillis(20_000);
+        // This includes the periodic common commit that follows the writes.
+        cluster.runForMillis(50_000);
         double entryCount = cluster.sumMetric("stratagraph.storage.log.entries");
-        cluster.runForMillis(20_000);
+        cluster.runForMillis(70_000);
 
         assertThat(cluster.sumMetric("stratagraph.storage.outcomes")).isZero();
         assertThat(cluster.sumMetric("stratagraph.storage.log.entries")).isEqualTo(entryCount);

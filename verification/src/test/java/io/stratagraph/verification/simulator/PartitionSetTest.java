@@ -120,8 +120,12 @@ class PartitionSetTest {
         waitForGroups(0, 7, 500);
         assertThat(countOutcomes()).isPositive();
 
-        simulation.runFor(
-                SimulatedLayout.SMALL.partitionOptions().outcomeWindow().multipliedBy(2));
+        // The periodic common commit follows the writes within 30 s, and has outcomes too.
+        simulation.runFor(SimulatedLayout.SMALL
+                .partitionOptions()
+                .outcomeWindow()
+                .multipliedBy(2)
+                .plusSeconds(30));
 
         assertThat(countOutcomes()).isZero();
     }

@@ -264,6 +264,7 @@ class ReadRoutingTest {
     void resendsAReadWhoseReplicaLeavesTheClusterMapAndStopsResponding() {
         String nodeName = front.view().getRouter().getLeader(1);
         SimulatedNode node = cluster.getNode(nodeName).getMachine();
+        node.expectFailure("was decommissioned");
         simulation
                 .getNetwork()
                 .addInterceptor(
