@@ -25,6 +25,7 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [write-path-on-storage](decisions/write-path-on-storage.md) | The profile of a write against the roofline |
 | [write-path-round-trips](decisions/write-path-round-trips.md) | A write's profile on all tiers, and the gain of each change |
 | [online-splits](decisions/online-splits.md) | Copying a partition into new Raft groups, with the cluster map as the commit point |
+| [split-replay-limits](decisions/split-replay-limits.md) | How a split's replay catches up, slows the writes or is cancelled |
 | [split-pacing](decisions/split-pacing.md) | Why requests failed during growth, and how splits now yield to them |
 
 ## Cluster management

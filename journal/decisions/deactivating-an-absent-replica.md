@@ -54,7 +54,7 @@ The model has three fixed voters, and no membership changes, snapshots, timestam
 | How does a rebooted candidate know that the deactivation is committed? | A second entry, which a leader appends only after the first is committed. They list the incarnations -1 and -2, so no format changes, and snapshots carry them | The commit index is not stored. The applied index can be far behind after a power loss, and the rebooted replica often has the longer log |
 | Does a pair election end the recovery epoch? | No: within P1 it loses nothing | That would abort every open transaction, and wait for every partition |
 | When? | After 30 s without a response to the current leader | 40 s. The simulator showed that the balancing of leaders after a failure starts the count again, up to 10 s later: 3 of 400 seeds had a partition without a deactivation after 43 s |
-| Which groups? | Those with exactly three voters | Four voters, as between the two steps of a move, need three of three in the same way. That is not modelled, and lasts a moment |
+| Which groups? | Those with exactly three voters | Four voters, as between the two steps of a move, need three of three in the same way. That is not modelled, and lasts a moment, [also during an outage](../bugs/storage/move-during-an-outage-left-four-voters.md) |
 | Can C replace A if its process never ended? | No | After B and C commit without A, A and a B with an empty disk would still hold a pair election |
 
 Two parts are argued, and not modelled:

@@ -78,5 +78,5 @@ A write that meets no split pays one comparison of the split's phase when it is 
 - The capacity of a grown cluster with one core per node was compared only by its CPU, and no partition exceeded the memory.
 - A new leader of the source starts the copy again, so a rolling restart cancels it.
 - A node that started with few replicas keeps few loops until it restarts.
-- If the metadata partition loses a split and no node has stored that map, ids are used again. A surviving target should then refuse the new copy, which cancels that split. No test covers it.
+- If the metadata partition loses a split and no node has stored that map, ids are used again. A surviving replica of a lost target keeps the new group from forming, so that attempt is cancelled after 20 s and the next has new ids. `SplitFaultTest.replicaOfALostSplitJoinsNoTargetThatReusesItsId` covers a survivor that lost power. One that was only killed was tried once in the simulator, with the same result. Deleting such a replica earlier would rest on its absence from a map.
 - Nodes that join during a round of splits can leave uneven widths, which the placement balances by count and load only.

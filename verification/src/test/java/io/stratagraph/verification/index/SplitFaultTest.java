@@ -429,6 +429,36 @@ class SplitFaultTest {
         splits.assertConsistent();
     }
 
+    /** The source's disks are so slow that its first {@code Begin} is not applied when the map has the next split. */
+    @Test
+    void splitFollowsOneThatWasCancelledBeforeItBegan() {
+        SchemaSpec schema = SplitCluster.createSchema();
+        splits = new SplitCluster(
+                new ClusterShape(8, 2, 2, 3, 2), new SchemaSpec(schema.indexes(), List.of(), List.of(), 3600));
+        bindFields();
+        cluster.runForSeconds(2);
+        SimulatedNode leader = cluster.getLeader(SOURCE);
+        List<SimulatedNode> followers = cluster.storageNodes.stream()
+                .filter(node -> front.view.getMap().listReplicas(SOURCE).contains(node.getName()))
+                .filter(node -> !node.equals(leader))
+                .toList();
+        HeldMessages opens = splits.holdStep(Step.OPEN);
+        followers.forEach(node -> node.setSyncLatency(Duration.ofSeconds(4), Duration.ofSeconds(4)));
+        CompletableFuture<List<Integer>> split = splits.startSplit(SOURCE);
+        simulation.runFor(Duration.ofMillis(1200));
+        front.run(() -> front.view.callMetadataLeader(
+                SplitMethods.END_TRANSFER, new SplitMethods.TransferEnd(SOURCE, 2, "a test")));
+        followers.forEach(node -> node.setSyncLatency(Duration.ofMillis(1), Duration.ofMillis(1)));
+        cluster.runForSeconds(2);
+        assertThat(opens.messages()).isEmpty();
+        opens.release();
+
+        cluster.runForSeconds(30);
+
+        assertThat(split).isCompletedWithValue(List.of(4, 5));
+        splits.assertConsistent();
+    }
+
     private SimulatedNode findReplica(int partition) {
         String name = front.view.getMap().listReplicas(partition).getFirst();
         return cluster.storageNodes.stream()

@@ -102,22 +102,19 @@ class SplitLoadTest {
         assertThat(splits.fetchSlots().isServing(SOURCE)).isTrue();
     }
 
-    /** The hub has more lists than a cache entry holds. Its labels get other tokens in the target, which stores them in the order of the copy. */
+    /** The hub has more lists than a cache entry holds. The copy sends vertices first, so the last property key gets the first label's token in the target. */
     @Test
     void dropOfAHubContinuesAcrossASwitch() {
         ElementId hub = ElementId.of(ids.getFirst());
         int edgeCount = 12_000;
         front.write(transaction -> {
-            transaction.setProperty(ElementId.of(ids.getLast()), "note", Front.toProperties(1L));
-            transaction.setProperty(ElementId.of(ids.getLast()), "note", List.of());
-        });
-        front.write(transaction -> {
             for (long number = 0; number < edgeCount; number++) {
                 transaction.addEdge(new EdgeRecord(
-                        new EdgeKey(hub, "label" + number % 400, ElementId.of(ids.get(1)), ElementId.of(number), false),
+                        new EdgeKey(hub, "label" + Math.max(0, number - edgeCount + 300), ElementId.of(ids.get(1)), ElementId.of(number), false),
                         Map.of()));
             }
         });
+        front.write(transaction -> ids.forEach(id -> transaction.setProperty(ElementId.of(id), "note", Front.toProperties(1L))));
         front.write(transaction -> transaction.markVertex(hub, false));
         VertexDrop.Progress progress = runDropStep(VertexDrop.startAt(hub));
         assertThat(progress.next().direction()).isEqualTo(Direction.OUT);
