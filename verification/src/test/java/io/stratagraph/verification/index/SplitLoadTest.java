@@ -110,11 +110,17 @@ class SplitLoadTest {
         front.write(transaction -> {
             for (long number = 0; number < edgeCount; number++) {
                 transaction.addEdge(new EdgeRecord(
-                        new EdgeKey(hub, "label" + Math.max(0, number - edgeCount + 300), ElementId.of(ids.get(1)), ElementId.of(number), false),
+                        new EdgeKey(
+                                hub,
+                                "label" + Math.max(0, number - edgeCount + 300),
+                                ElementId.of(ids.get(1)),
+                                ElementId.of(number),
+                                false),
                         Map.of()));
             }
         });
-        front.write(transaction -> ids.forEach(id -> transaction.setProperty(ElementId.of(id), "note", Front.toProperties(1L))));
+        front.write(transaction ->
+                ids.forEach(id -> transaction.setProperty(ElementId.of(id), "note", Front.toProperties(1L))));
         front.write(transaction -> transaction.markVertex(hub, false));
         VertexDrop.Progress progress = runDropStep(VertexDrop.startAt(hub));
         assertThat(progress.next().direction()).isEqualTo(Direction.OUT);
