@@ -21,6 +21,8 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [recovery-epochs](decisions/recovery-epochs.md) | Detecting and repairing lost commits |
 | [replica-repair](decisions/replica-repair.md) | Rebuilds that finish under writes and over slow links |
 | [deferred-resume](decisions/deferred-resume.md) | Why a restarted metadata majority waits for a running voter |
+| [memory-snapshots](decisions/memory-snapshots.md) | Which restored machines a replica can notice, and why not all |
+| [evidence-of-lost-writes](decisions/evidence-of-lost-writes.md) | Index positions and periodic commits as evidence; the limits that remain |
 | [deactivating-an-absent-replica](decisions/deactivating-an-absent-replica.md) | Surviving a reboot while another machine is down |
 | [write-path-on-storage](decisions/write-path-on-storage.md) | The profile of a write against the roofline |
 | [write-path-round-trips](decisions/write-path-round-trips.md) | A write's profile on all tiers, and the gain of each change |

@@ -65,4 +65,5 @@ The guard of the last replica now asks for a leader on another node, which prove
 ## Remaining weakness
 
 Dead voters leave the configuration, so a group can have one voter until its rebuild. A copy of that disk which is restored
-later elects itself. Such a replica first listens for 1.5 s, which suffices unless it is also cut off.
+later elects itself. Such a replica first listens for 1.5 s, which suffices unless it is also cut off. That is closed since: it
+[counts only by its restart record or with consent](evidence-of-lost-writes.md#a-sole-voters-old-disk).
