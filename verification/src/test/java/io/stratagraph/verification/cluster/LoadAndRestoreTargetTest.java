@@ -194,6 +194,43 @@ class LoadAndRestoreTargetTest {
         assertResumeIsRefused(RELEASE_BACKUP, "has no unfinished restore");
     }
 
+    /** Expiry pauses during the unfinished restore, so its backup has a rule and the elements that the rule removes. */
+    @Test
+    void restoreNeedsAChoiceIfAnExpiryRuleWouldRemoveRestoredElements(@TempDir Path output) throws IOException {
+        String expired = output.toString();
+        target.applySchema("""
+                expiry:
+                  - {element: vertex, label: login, property: at, after: 30d}
+                  - {element: edge, label: used, property: at, after: 30d}
+                """);
+        new AdminClient(target.getEndpoint(0))
+                .callWithRetries(RestoreBatch.BEGIN_OPERATION, "a".repeat(64).getBytes(UTF_8));
+        target.runSuccessfully(
+                "query", "g.addV('login').property('at', 1700000000L).addE('used').property('at', 1700000000L)");
+        target.runSuccessfully("backup", "create", expired);
+        emptyTarget();
+        target.applySchema("indexes: []");
+
+        assertThat(target.runCommand("backup", "restore", expired).errorOutput())
+                .contains("login.at after 30d: elementCount=1", "used.at after 30d: elementCount=1", "--expiry omit");
+        assertThat(target.runSuccessfully("schema", "show")).doesNotContain("login");
+        assertThat(target.runSuccessfully("query", "g.V()")).isBlank();
+
+        AdminProxy.runCommand(
+                target.getEndpoint(0),
+                RestoreBatch.END_OPERATION,
+                (_, body) -> body,
+                "backup",
+                "restore",
+                "--expiry=apply",
+                expired);
+        assertThat(target.runSuccessfully("schema", "show")).contains("login");
+
+        target.runSuccessfully("backup", "restore", "--resume", "--expiry=omit", "--allow-drop", expired);
+        assertThat(target.runSuccessfully("schema", "show")).doesNotContain("login");
+        assertThat(target.runSuccessfully("query", "g.E().label()")).contains("used");
+    }
+
     @Test
     void resumeAddsEdgesThatAreMissingWithinABatch() throws IOException {
         interruptRestore(backup);

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.cli.cluster.ClusterLayout;
+import io.stratagraph.client.archive.ArchivedState;
+import io.stratagraph.client.backup.BackupDirectory;
+import io.stratagraph.client.backup.BackupManifest;
+import io.stratagraph.client.files.LocalLocation;
 import io.stratagraph.client.schema.SchemaFile;
 import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.schema.SchemaSpec;
@@ -16,6 +20,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
 import org.apache.tinkerpop.gremlin.driver.Client;
 import org.apache.tinkerpop.gremlin.driver.Result;
 import org.apache.tinkerpop.gremlin.language.grammar.GremlinAntlrToJava;
@@ -93,6 +98,9 @@ class StoredDataTest {
             }
             assertWholeGraph(cluster, release);
             assertFeatureVersion(cluster, release);
+            if (Files.exists(release.resolve("changes.jsonl"))) {
+                assertArchiveContinues(cluster, release);
+            }
             // A node serves even if it cannot decode this file.
             for (String nodeName : List.of("front1", "index1")) {
                 assertThat(directory.resolve("cluster/logs/" + nodeName + ".log"))
@@ -174,6 +182,25 @@ class StoredDataTest {
 
         assertThat(readChanges(cluster, "earliest")).startsWith(expected);
         assertThat(readChanges(cluster, firstCursor)).startsWith(Arrays.copyOfRange(expected, 1, expected.length));
+    }
+
+    /** The stored archive continues across the finalization, and then has every vertex of the cluster. */
+    private void assertArchiveContinues(TestCluster cluster, Path release) throws Exception {
+        Path backup = Files.createDirectory(directory.resolve("backup"));
+        PathUtils.copyDirectory(release.resolve("backup"), backup);
+        cluster.runSuccessfully("query", "g.addV('finalized')");
+        cluster.runSuccessfully("backup", "follow", backup.toString(), "--until-current");
+
+        BackupManifest merged = ArchivedState.buildState(
+                        new BackupDirectory(new LocalLocation(backup)),
+                        null,
+                        Files.createDirectory(directory.resolve("work")),
+                        _ -> {})
+                .manifest();
+        assertThat(cluster.runSuccessfully("query", "g.V().count()").strip())
+                .isEqualTo(Long.toString(merged.vertexCount()));
+        assertThat(merged.schema().expiryRules())
+                .isEqualTo(SchemaFile.read(release.resolve("schema.yaml")).expiryRules());
     }
 
     private static List<String> readChanges(TestCluster cluster, String cursor) {
