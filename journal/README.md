@@ -66,6 +66,7 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [assumed-vertices](decisions/assumed-vertices.md) | Writes whose prepare checks that their vertices exist |
 | [stable-timestamps](decisions/stable-timestamps.md) | Reads at a timestamp that trails the commits in progress |
 | [restore-to-a-time](decisions/restore-to-a-time.md) | Merging a backup with the archived feed, and S3 |
+| [commit-history](decisions/commit-history.md) | One time and one schema for each timestamp |
 
 ## Reads and storage
 

@@ -44,6 +44,8 @@ cursor below that. A transaction above all starts was prepared under the new sch
 | The time in each record | One front server with a clock in the future would stop all trimming |
 | **Marks of the leader's wall clock** | 64 per retention and at least one per 5 minutes. A trim ends at a mark and reads nothing |
 
+One wrong reading of that clock [discarded the log](../bugs/storage/one-wrong-clock-discarded-change-feed.md), so marks now follow the majority's.
+
 The size limit follows the free disk space, as that of the intent log does. A fixed number of bytes has no default that suits both a laptop and 4.4 GB per hour.
 
 ## Recovery epochs

@@ -23,6 +23,8 @@ A listing then cannot reveal a missing last file, so `changes.cursor` holds the 
 
 ## Time
 
+This section and the next proved wrong, and the [commit history](commit-history.md) replaces them.
+
 A transaction's time is its front server's clock, and can decrease along the commit order. Filtering by time would give a state that never existed, so a restore takes the prefix before the first later transaction.
 An idle archive advances by the front server's clock whenever a page is current.
 
