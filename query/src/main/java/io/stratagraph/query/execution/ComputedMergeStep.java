@@ -3,6 +3,7 @@ package io.stratagraph.query.execution;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.query.execution.batch.TraverserBatch;
+import io.stratagraph.query.language.EmptySelections;
 import io.stratagraph.query.plan.ElementTemplate;
 import io.stratagraph.query.plan.PlanNode;
 import io.stratagraph.query.plan.PlanNode.ComputedMerge;
@@ -40,23 +41,33 @@ final class ComputedMergeStep {
     }
 
     Operator startMerge() {
-        return evaluateMap(
-                node.search(),
-                input,
-                false,
-                search -> resolveEndpoints(
-                        search,
-                        resolved -> writer.mergeMatches(
-                                node.isEdge()
-                                        ? MergeSearch.findEdges(reader, resolved)
-                                        : MergeSearch.findVertices(reader, resolved),
-                                MergeSearch.createFilter(resolved),
-                                this::updateMatch,
-                                () -> evaluateMap(node.onCreate(), input, false, onCreate -> {
-                                    Map<Object, @Nullable Object> entries = MergeMaps.combineMaps(search, onCreate);
-                                    entries.putAll(resolved);
-                                    return resolveEndpoints(entries, this::createElement);
-                                }))));
+        return evaluateOperand(node.search(), input, value -> {
+            if (!node.hasLiteralSearch()) {
+                EmptySelections.checkComputedMatch(value);
+            }
+            return mergeBy(checkMap(value, false));
+        });
+    }
+
+    private Operator mergeBy(Map<?, ?> search) {
+        return resolveEndpoints(
+                search,
+                resolved -> writer.mergeMatches(
+                        node.isEdge()
+                                ? MergeSearch.findEdges(reader, resolved)
+                                : MergeSearch.findVertices(reader, resolved),
+                        MergeSearch.createFilter(resolved),
+                        this::updateMatch,
+                        () -> evaluateMap(node.onCreate(), input, false, onCreate -> {
+                            Map<Object, @Nullable Object> entries = MergeMaps.combineMaps(search, onCreate);
+                            entries.putAll(resolved);
+                            return resolveEndpoints(entries, this::createElement);
+                        })));
+    }
+
+    private Map<?, ?> checkMap(@Nullable Object value, boolean isUpdate) {
+        scope.context.recordWork(Values.estimateWork(value));
+        return MergeMaps.checkMap(value, node.isEdge(), isUpdate);
     }
 
     private Operator evaluateOperand(
@@ -72,10 +83,7 @@ final class ComputedMergeStep {
             Function<Map<?, ?>, Operator> continuation) {
         return operand == null
                 ? continuation.apply(Map.of())
-                : evaluateOperand(operand, row, value -> {
-                    scope.context.recordWork(Values.estimateWork(value));
-                    return continuation.apply(MergeMaps.checkMap(value, node.isEdge(), isUpdate));
-                });
+                : evaluateOperand(operand, row, value -> continuation.apply(checkMap(value, isUpdate)));
     }
 
     /** Continues with {@code entries}, in which the vertex of its option has replaced each of {@code Merge.outV} and {@code Merge.inV}. */

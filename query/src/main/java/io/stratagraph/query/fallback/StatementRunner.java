@@ -4,6 +4,7 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.value.EquivalenceMap;
 import io.stratagraph.query.fallback.process.StorageStrategy;
 import io.stratagraph.query.fallback.semantics.SuspectMapStrategy;
+import io.stratagraph.query.fallback.structure.ElementAttacher;
 import io.stratagraph.query.fallback.structure.TransactionGraph;
 import io.stratagraph.query.language.QueryLimits;
 import io.stratagraph.query.language.Statement;
@@ -110,7 +111,7 @@ final class StatementRunner implements StatementEvaluator {
         graph.getFormerPropertyIdCheck().addStatement(statement.bytecode());
         Traversal.Admin<?, ?> traversal = TraversalBuilder.buildTraversal(
                 SuspectMap.occursIn(statement.bytecode()) ? source.withStrategies(new SuspectMapStrategy()) : source,
-                statement);
+                statement.withBytecode(ElementAttacher.attachElements(statement.bytecode(), graph)));
         currentTraversal = traversal;
         long previousCubedCount = cubedBranchCount;
         TraversalHelper.applyTraversalRecursively(this::chargeSteps, traversal);

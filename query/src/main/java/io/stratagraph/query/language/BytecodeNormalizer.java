@@ -58,6 +58,8 @@ final class BytecodeNormalizer {
     private static final Set<String> PLAIN_SOURCES =
             Set.of("withBulk", "withPath", "withSack", "withSideEffect", "withoutStrategies");
 
+    final EmptySelections emptySelections = new EmptySelections();
+
     private Map<String, Object> options = Map.of();
 
     private int stepCount;
@@ -149,6 +151,7 @@ final class BytecodeNormalizer {
         boolean hasValueMap = false;
         for (Bytecode.Instruction step : bytecode.getStepInstructions()) {
             countStep();
+            emptySelections.visitStep(step);
             normalizeArguments(step.getArguments(), depth);
             SuspectMap.resolveArguments(step);
             switch (STEP_KINDS.get(step.getOperator())) {
@@ -156,7 +159,10 @@ final class BytecodeNormalizer {
                 case OPTION -> optionCount++;
                 case WHERE -> Arrays.asList(step.getArguments()).forEach(StepArguments::checkWherePredicate);
                 case READING -> {}
-                case MUTATING -> mutating = true;
+                case MUTATING -> {
+                    mutating = true;
+                    emptySelections.countWriteStep();
+                }
                 case SORT -> hasSort = true;
                 case VALUE_MAP -> hasValueMap = true;
                 case LEGACY -> hasLegacyStep |= LegacySteps.isLegacy(step);
@@ -221,6 +227,8 @@ final class BytecodeNormalizer {
             case BigDecimal decimal -> checkScale(decimal);
             case String text -> UnicodeText.requireWellFormed(text);
             case Number _ -> value;
+            case Character character ->
+                UnicodeText.requireWellFormed(character.toString()).charAt(0);
             case Bytecode child -> normalizeChild(child, depth);
             case P<?> predicate -> normalizePredicate(predicate, depth);
             case Bytecode.Binding<?> binding -> normalizeValue(binding.value(), depth + 1);

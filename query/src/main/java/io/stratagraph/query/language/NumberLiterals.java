@@ -6,7 +6,7 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** The numeric literals of gremlin-lang: which texts are one, and their values and types. */
-final class NumberLiterals {
+public final class NumberLiterals {
     /** Underscores are allowed only between digits. */
     private static final String DIGITS = "\\d(?:[\\d_]*\\d)?";
 
@@ -15,9 +15,12 @@ final class NumberLiterals {
     private static final Pattern DECIMAL =
             Pattern.compile("(?i)[+-]?(?:%1$s(?=[efdm])|(?:%1$s)?\\.%1$s)(?:e[+-]?%1$s)?[fdm]?".formatted(DIGITS));
 
+    private static final Pattern AMBIGUOUS_INTEGER = Pattern.compile("[+-]?0(?:x.*b|\\d+n)");
+    private static final Pattern NONZERO_SIGNIFICAND = Pattern.compile("[^eE1-9]*+[1-9]");
+
     private NumberLiterals() {}
 
-    /** Throws {@link NumberFormatException} if {@code literal} is malformed or out of range for its type. */
+    /** Throws {@link NumberFormatException} if {@code literal} is malformed or an integer out of range, and {@link IllegalArgumentException} with the reason for any other refusal. */
     static Number parseLiteral(String literal) {
         if (isPlainInteger(literal) || literal.equals("0")) {
             return parseNarrowestInteger(literal);
@@ -26,6 +29,7 @@ final class NumberLiterals {
         char suffix = normalized.charAt(normalized.length() - 1);
         String digits = normalized.substring(0, normalized.length() - 1);
         if (INTEGER.matcher(literal).matches()) {
+            checkRadix(normalized);
             return switch (suffix) {
                 case 'b' -> Byte.decode(digits);
                 case 's' -> Short.decode(digits);
@@ -38,8 +42,8 @@ final class NumberLiterals {
         if (DECIMAL.matcher(literal).matches()) {
             return switch (suffix) {
                 case 'm' -> new BigDecimal(digits);
-                case 'f' -> Float.valueOf(digits);
-                default -> Double.valueOf(normalized);
+                case 'f' -> (Number) (float) requireRange(digits, Float.parseFloat(digits));
+                default -> (Number) requireRange(normalized, Double.parseDouble(normalized));
             };
         }
         return switch (literal) {
@@ -47,6 +51,24 @@ final class NumberLiterals {
             case "-Infinity" -> Double.NEGATIVE_INFINITY;
             default -> throw new NumberFormatException();
         };
+    }
+
+    /** Returns {@code number}, which was parsed from the decimal {@code text}, unless it has overflowed or become zero. */
+    public static double requireRange(String text, double number) {
+        if (Double.isInfinite(number)
+                || (number == 0 && NONZERO_SIGNIFICAND.matcher(text).lookingAt())) {
+            throw new IllegalArgumentException(text + " is out of the range of its floating-point type");
+        }
+        return number;
+    }
+
+    /** TinkerPop takes the last digit of {@code 0xAB} for the suffix of a byte, and reads {@code 010n} as decimal although {@code 010} is octal. */
+    private static void checkRadix(String integer) {
+        if (AMBIGUOUS_INTEGER.matcher(integer).matches()) {
+            throw new IllegalArgumentException(
+                    "the number %s is ambiguous; end a hexadecimal number with i or L, as in 0xABi, and write no leading zero before n"
+                            .formatted(integer));
+        }
     }
 
     /** Spares the most common literals, such as ids, the regular expressions. */

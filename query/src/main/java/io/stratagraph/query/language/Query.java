@@ -37,6 +37,10 @@ public final class Query {
     private List<String> bindingUses = List.of();
     private boolean hasGeneratedLiteral;
     private boolean hasArgumentStatements;
+
+    /** Whether an argument of the statement that is being parsed writes. */
+    private boolean hasWritingArgument;
+
     private boolean beginsTransaction;
     private @Nullable TransactionControl transactionEnd;
 
@@ -119,10 +123,16 @@ public final class Query {
         if (script != null && hasArgumentStatements) {
             // The arguments depend on the graph, so the script is parsed again while it runs.
             AtomicInteger remainingCount = new AtomicInteger(statements.size());
-            new ScriptParser(script, bindings, argument -> evaluateArgument(evaluator, argument))
+            BytecodeNormalizer runNormalizer = new BytecodeNormalizer();
+            UnaryOperator<Statement> normalize = statement -> {
+                Bytecode normalized = runNormalizer.normalizeRoot(statement.bytecode());
+                runNormalizer.emptySelections.checkWrites(isMutating());
+                return statement.withBytecode(normalized);
+            };
+            new ScriptParser(script, bindings, argument -> evaluateArgument(evaluator, normalize.apply(argument)))
                     .parseScript(
                             statement -> evaluator.evaluateStatement(
-                                    statementRewrite.apply(normalizeAgain(statement)),
+                                    statementRewrite.apply(normalize.apply(statement)),
                                     remainingCount.decrementAndGet() == 0),
                             _ -> {});
             return;
@@ -134,7 +144,7 @@ public final class Query {
 
     /** A suspect map would become an ordinary one in the bytecode that takes the result. */
     private static @Nullable Object evaluateArgument(StatementEvaluator evaluator, Statement argument) {
-        Object result = evaluator.evaluateArgument(normalizeAgain(argument));
+        Object result = evaluator.evaluateArgument(argument);
         SuspectMap.checkAbsent(result);
         return result;
     }
@@ -264,6 +274,7 @@ public final class Query {
             throw StratagraphException.invalidRequest(
                     "the statements give different values of idempotencyKey; a script is one write with one key");
         }
+        normalizer.emptySelections.checkWrites(isMutating());
         if (isMutating()) {
             checkNoKeyModulator(normalized);
         }
@@ -319,6 +330,8 @@ public final class Query {
     /** Returns a placeholder, because the value is known only when the script runs. */
     private Object addArgumentStatement(Statement statement) {
         hasArgumentStatements = true;
+        checkExplanation(statement);
+        hasWritingArgument |= statement.hasEffect();
         normalizeRoot(statement.bytecode(), true);
         return "";
     }
@@ -327,10 +340,19 @@ public final class Query {
         if (transactionEnd != null) {
             throw newControlOrderError();
         }
+        checkExplanation(statement);
+        hasWritingArgument = false;
         if (hasStatements()) {
             checkNoEffectIsSkipped();
         }
         statements.add(statement.withBytecode(normalizeRoot(statement.bytecode(), false)));
+    }
+
+    private void checkExplanation(Statement statement) {
+        if (hasWritingArgument && statement.terminal() == Statement.Terminal.EXPLAIN) {
+            throw StratagraphException.invalidRequest(
+                    "explain() would run the traversal in an argument, which writes or calls fail(); pass a value instead");
+        }
     }
 
     /** A statement that another one follows runs only through its terminal method. */

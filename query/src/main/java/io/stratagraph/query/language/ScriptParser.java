@@ -162,7 +162,11 @@ final class ScriptParser {
         scanner.expect('(');
         if (!methodName.equals("withStrategies") && !methodName.equals("withoutStrategies")) {
             String hiddenConstant = findHiddenConstant(methodName);
+            boolean startsWithLiteralMap = scanner.peek() == '[';
             List<@Nullable Object> arguments = parseValues(')');
+            if (!startsWithLiteralMap) {
+                EmptySelections.replaceEmptyMatch(methodName, arguments);
+            }
             // The first of three arguments of has() is a label, and never a constant.
             if (hiddenConstant != null && !(methodName.equals("has") && arguments.size() != 2)) {
                 throw newAmbiguityError(hiddenConstant);
@@ -406,10 +410,19 @@ final class ScriptParser {
             throw scanner.newSyntaxError(typeName + "() takes one string");
         }
         try {
-            return uuid ? UUID.fromString(text) : Dates.parse(text);
+            return uuid ? parseUuid(text) : Dates.parse(text);
         } catch (IllegalArgumentException e) {
             throw scanner.newSyntaxError("invalid argument of " + typeName + "(): " + e.getMessage());
         }
+    }
+
+    /** {@link UUID#fromString} pads a group that is too short, and truncates one that is too long. */
+    private static UUID parseUuid(String text) {
+        UUID uuid = UUID.fromString(text);
+        if (!uuid.toString().equalsIgnoreCase(text)) {
+            throw new IllegalArgumentException("a UUID has groups of 8, 4, 4, 4 and 12 digits");
+        }
+        return uuid;
     }
 
     private Bytecode parseChildTraversal(String firstStep, List<@Nullable Object> firstArguments) {

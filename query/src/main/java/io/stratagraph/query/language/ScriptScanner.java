@@ -137,6 +137,9 @@ final class ScriptScanner {
         } catch (NumberFormatException | ArithmeticException e) {
             position = start;
             throw newSyntaxError("the number is malformed or out of range for its type");
+        } catch (IllegalArgumentException e) {
+            position = start;
+            throw newSyntaxError(String.valueOf(e.getMessage()));
         }
     }
 

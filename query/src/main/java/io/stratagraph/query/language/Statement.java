@@ -57,7 +57,7 @@ public record Statement(Bytecode bytecode, Terminal terminal, int count, boolean
         };
     }
 
-    Statement withBytecode(Bytecode replacement) {
+    public Statement withBytecode(Bytecode replacement) {
         return new Statement(replacement, terminal, count, asString);
     }
 }

@@ -125,7 +125,6 @@ public class SuspectMap extends LinkedHashMap<Object, Object> {
             if (arguments[index] instanceof Placeholder) {
                 boolean isPropertyMap = switch (step.getOperator()) {
                     case "inject" -> throw createRefusal();
-                    case "mergeV", "mergeE" -> true;
                     case "option" -> arguments[0] instanceof Merge;
                     case "property" -> index == 0 || (index == 1 && arguments[0] instanceof Cardinality);
                     default -> false;

@@ -39,10 +39,11 @@ final class TieBreakerInserter {
                 case "out", "in", "both" -> isSequence &= hasSorted;
                 case "inject", "unfold" -> isSequence = true;
                 // One result per input has the order of the inputs.
-                case "limit" ->
-                    isSequence &= isRoot
-                            || isInputSequence
-                            || !(arguments.length == 1 && GremlinValues.areEqual(arguments[0], 1));
+                case "limit" -> {
+                    if (!isRoot && arguments.length == 1 && GremlinValues.areEqual(arguments[0], 1)) {
+                        isSequence = isInputSequence;
+                    }
+                }
                 case "order" -> {
                     if (!isSequence && (arguments.length == 0 || arguments[0] == Scope.global)) {
                         appendTieBreaker(steps, index + 1);
@@ -57,7 +58,7 @@ final class TieBreakerInserter {
     }
 
     private boolean visitChildren(Bytecode.Instruction step, boolean isInputSequence) {
-        boolean isSequence = isInputSequence;
+        boolean isSequence = isInputSequence && !emitsOnlyChildResults(step);
         for (int index = 0; index < step.getArguments().length; index++) {
             if (step.getArguments()[index] instanceof Bytecode child) {
                 boolean hadSorted = hasSorted;
@@ -71,6 +72,15 @@ final class TieBreakerInserter {
             }
         }
         return isSequence;
+    }
+
+    /** The output of such a step is a sequence only if that of a child is. */
+    private static boolean emitsOnlyChildResults(Bytecode.Instruction step) {
+        return switch (step.getOperator()) {
+            case "local", "flatMap", "union", "coalesce", "repeat" -> true;
+            case "choose" -> step.getArguments().length == 3;
+            default -> false;
+        };
     }
 
     private static void appendTieBreaker(List<Bytecode.Instruction> steps, int firstModulatorIndex) {

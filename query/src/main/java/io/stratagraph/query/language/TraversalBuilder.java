@@ -73,12 +73,25 @@ public final class TraversalBuilder {
     private static Object applyInstructions(
             StepOverloads overloads, Object receiver, List<Bytecode.Instruction> instructions) {
         Object result = receiver;
+        FoldedProperties folded = FoldedProperties.tryStart(receiver);
         for (Bytecode.Instruction instruction : instructions) {
+            if (folded != null && !FoldedProperties.isModulator(instruction.getOperator())) {
+                folded.finish();
+                folded = null;
+            }
             @Nullable Object[] arguments = new Object[instruction.getArguments().length];
             for (int index = 0; index < arguments.length; index++) {
                 arguments[index] = buildArgument(instruction.getArguments()[index]);
             }
             protectStoredCollections(instruction.getOperator(), arguments);
+            if (folded != null && instruction.getOperator().equals("property")) {
+                Object traversal = result;
+                folded.addProperty(arguments, pair -> {
+                    Invocation property = overloads.selectOverload("property", pair);
+                    invokeMethod("property", property.method(), traversal, property.arguments());
+                });
+                continue;
+            }
             Invocation invocation = overloads.selectOverload(instruction.getOperator(), arguments);
             if (instruction.getOperator().equals("tail")
                     && invocation.arguments().length > 0
@@ -89,6 +102,10 @@ public final class TraversalBuilder {
             } else {
                 result = invokeMethod(instruction.getOperator(), invocation.method(), result, invocation.arguments());
             }
+            folded = folded == null ? FoldedProperties.tryStart(result) : folded;
+        }
+        if (folded != null) {
+            folded.finish();
         }
         return result;
     }

@@ -383,6 +383,7 @@ public sealed interface PlanNode {
      * Moves a vertex along one shortest path of at least one hop to a vertex that passes {@code target}. It searches from both ends once it
      * knows all of those.
      *
+     * @param backwardHop empty if the hop cannot be reversed, so that the search runs only from the first vertex
      * @param allowsCycle whether the path may end at its first vertex. If not, a row that moves along it also repeats no value of its earlier path
      * @param returnsPath whether the row moves to the path as one value, instead of along it
      */
@@ -394,6 +395,11 @@ public sealed interface PlanNode {
             long maxHopCount,
             boolean returnsPath)
             implements PlanNode {
+        /** Returns whether the result depends on the path by which a row has reached the first vertex. */
+        public boolean readsEarlierPath() {
+            return !allowsCycle && !returnsPath;
+        }
+
         @Override
         public List<List<PlanNode>> children() {
             return target.needsRecord()
@@ -500,10 +506,12 @@ public sealed interface PlanNode {
     /**
      * {@code mergeV} or {@code mergeE} whose maps are the results of operands. An operand is null if the step lacks that option.
      *
+     * @param hasLiteralSearch whether {@code search} stands for a map in the query, which may be empty
      * @param onMatch takes the match
      */
     record ComputedMerge(
             boolean isEdge,
+            boolean hasLiteralSearch,
             List<PlanNode> search,
             @Nullable List<PlanNode> onCreate,
             @Nullable List<PlanNode> onMatch,

@@ -43,18 +43,19 @@ class ScriptGrammarTest {
     private static final GraphTraversalSource G = EmptyGraph.instance().traversal();
 
     /**
-     * Has a value that differs between two parses; an option, an optimization strategy or a flag of {@code valueMap}, which do not stay in the traversal; or a {@code tail()}
+     * Has a value that differs between two parses; an option, an optimization strategy, an empty list of ids or a flag of {@code valueMap}, which do not stay in the traversal; or a {@code tail()}
      * for which TinkerPop allocates gigabytes.
      */
     private static final Pattern NOT_COMPARABLE =
             Pattern.compile("(UUID|[dD]ate[tT]ime)\\(\\)|^g\\.with\\(|OptionsStrategy|tail\\([\\w.,]*\\d{10}"
-                    + "|valueMap\\(false|withStrategies\\(.*(" + listOptimizationStrategies() + ")");
+                    + "|\\b[VE]\\((\\[]|\\{})\\)|valueMap\\(false|withStrategies\\(.*(" + listOptimizationStrategies()
+                    + ")");
 
     /** Scripts that need a GraphComputer or a file or exceed a limit, and those in which TinkerPop truncates or ignores an argument. */
     private static final Pattern INTENDED_REFUSAL = Pattern.compile(
             "has no GraphComputer|VertexProgramStrategy|named (IO|PageRank|PeerPressure|ShortestPath|ConnectedComponent)\\."
                     + "|takes a (32|64)-bit integer|a range takes|exceeds the limit|runs no traversal|not a supported strategy"
-                    + "|takes one step label|once per merge step");
+                    + "|takes one step label|once per merge step|is null or an empty binding|is ambiguous; end a|floating-point type");
 
     /** {@code has(key, traversal)} keeps its meaning of 3.7. In 3.8 it compares with the traversal, and matches nothing. */
     private static final Pattern LEGACY_HAS = Pattern.compile("has\\[\\S*, \\[]\\[");
@@ -158,6 +159,7 @@ class ScriptGrammarTest {
     /** Sorts the characters of the steps where they may contain a set or a map, which print in no fixed order. */
     private static String describeTraversal(Traversal.Admin<?, ?> traversal) {
         TraversalHelper.applyTraversalRecursively(GValueReductionStrategy.instance()::apply, traversal);
+        TraversalHelper.applyTraversalRecursively(ScriptGrammarTest::removeRepeatedWrites, traversal);
         String arguments = describeValue(traversal.getBytecode());
         String steps =
                 traversal.toString().replaceAll("@\\p{XDigit}+|Placeholder", "").replace(", [identity, ties]", "");
@@ -173,6 +175,14 @@ class ScriptGrammarTest {
             Arrays.sort(characters);
         }
         return arguments + " " + new String(characters);
+    }
+
+    private static void removeRepeatedWrites(Traversal.Admin<?, ?> traversal) {
+        for (int index = traversal.getSteps().size() - 1; index >= 0; index--) {
+            if (traversal.getSteps().get(index).getClass().getEnclosingClass() == FoldedProperties.class) {
+                traversal.removeStep(index);
+            }
+        }
     }
 
     private static boolean hasListAmongIds(Traversal.Admin<?, ?> traversal) {

@@ -46,6 +46,7 @@ class ScriptParserTest {
     @CsvSource(delimiterString = " => ", quoteCharacter = '"', textBlock = """
             g.inject(.5, -.5f, +.2_5m, .5e-1, [.5: .5]) => g.inject(0.5, -0.5f, 0.25m, 0.05, [0.5: 0.5])
             g.V().has('risk', between(.1,.9)) => g.V().has('risk', between(0.1, 0.9))
+            g.inject(0xABi, 0e9, 0.0f) => g.inject(171, 0.0, 0f)
             g.V().none() => g.V().discard()
             g.V().iterate() => g.V().discard()
             g.V().store('x').by('name').out() => g.V().local(aggregate('x').by('name')).out()
@@ -74,6 +75,13 @@ class ScriptParserTest {
             g.tx().commit(); g.V() => the last
             g.V().has('zip', regex('^\\d+$')) => column 26: the string has an invalid escape sequence
             g.inject('CORP\\admin') => invalid escape sequence
+            g.inject(0xAB) => is ambiguous
+            g.inject(010n) => is ambiguous
+            g.inject(1e60f) => out of the range
+            g.inject(1e400) => out of the range
+            g.inject(-0.1e-400) => out of the range
+            g.inject(UUID('1-1-1-1-1')) => groups of 8
+            g.inject(g.addV().next()).explain() => explain() would run
             g.inject(089) => the number is malformed
             g.inject(datetime('2025-02-30T00:00:00Z')) => FEBRUARY 30
             g.V().has('risk', neq(1, 2)) => neq() takes one value
@@ -104,6 +112,12 @@ class ScriptParserTest {
                         .bytecode()
                         .toString())
                 .contains("addV(x)");
+    }
+
+    @Test
+    void refusesACharacterThatIsASurrogate() {
+        assertThatThrownBy(() -> Query.fromScript("g.addV().property('c', [c])", Map.of("c", Character.MIN_SURROGATE)))
+                .hasMessageContainingAll("INVALID_REQUEST", "surrogate");
     }
 
     @Test

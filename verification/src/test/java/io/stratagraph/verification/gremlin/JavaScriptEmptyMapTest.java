@@ -216,9 +216,9 @@ class JavaScriptEmptyMapTest {
                 "g.inject(rows, rows).unfold().as('r').mergeV(project('name').by(select('whole').select('name'))).as('v').sideEffect(select('r').select('lost').unfold().as('kv').select('v').property(select('kv').by(keys), select('kv').by(values))).mergeV(select('r').select('whole'))",
                 "g.inject(rows, rows).unfold().as('r').mergeV(project('name').by(select('whole').select('name'))).select('r').select('lost').by(values).unfold()",
                 "g.inject(rows).unfold().select('lost').unfold().mergeV([name: 'a'])",
-                "g.mergeV(lost).option(onMatch, lost)",
+                "g.mergeV([name: 'a']).option(onMatch, lost)",
                 "g.addV().property(lost)",
-                "g.inject(rows).unfold().mergeV([:]).option(onMatch, constant(lost))",
+                "g.inject(rows).unfold().mergeV([name: 'a']).option(onMatch, constant(lost))",
                 "g.inject(rows).unfold().select('lost').unfold()",
                 "g.inject(rows).unfold().select('lost').is(neq(null))",
                 "g.inject(rows).unfold().as('r').V().where(eq('r')).by('name').by(select('whole').select('name'))",
@@ -229,6 +229,23 @@ class JavaScriptEmptyMapTest {
     void acceptsAnEmptyMapElsewhere(String script) throws Exception {
         assertThat(submit(script)).isEqualTo(WebSocketProbe.OK);
         assertThat(submit(Query.parseTraversal(script, BINDINGS))).isEqualTo(WebSocketProbe.OK);
+    }
+
+    /** The driver also omits each entry whose value is {@code undefined}. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "g.mergeV(lost).option(onMatch, [flagged: true])",
+                "g.mergeE(lost).option(onMatch, [flagged: true])",
+                "g.mergeV(lost).property('flagged', true)",
+                "g.mergeV(lost)",
+                "g.mergeE([(label): 'e', (from): Merge.outV, (to): 1]).option(Merge.outV, lost)"
+            })
+    void refusesAnEmptyMapThatIsItselfAMatch(String script) throws Exception {
+        assertThat(submit(script)).startsWith("INVALID_REQUEST").contains("is empty");
+        assertThat(submit(Query.parseTraversal(script.replace("lost", "[:]"), Map.of())))
+                .startsWith("INVALID_REQUEST")
+                .contains("is empty");
     }
 
     @Test

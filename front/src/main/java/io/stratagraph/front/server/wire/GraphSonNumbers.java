@@ -1,5 +1,6 @@
 package io.stratagraph.front.server.wire;
 
+import io.stratagraph.query.language.NumberLiterals;
 import io.stratagraph.query.language.QueryLimits;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -51,14 +52,7 @@ final class GraphSonNumbers {
             case "nan" -> Double.NaN;
             case "infinity", "inf" -> Double.POSITIVE_INFINITY;
             case "-infinity", "-inf" -> Double.NEGATIVE_INFINITY;
-            default -> {
-                double number = parser.applyAsDouble(text);
-                if (Double.isInfinite(number)
-                        || (number == 0 && parseDecimal(text).signum() != 0)) {
-                    throw new IllegalArgumentException(text + " is out of the range of its floating-point type");
-                }
-                yield number;
-            }
+            default -> NumberLiterals.requireRange(text, parser.applyAsDouble(text));
         };
     }
 

@@ -25,6 +25,7 @@ public final class ValueSemantics {
         Steps.forEachStep(root, ItemRewriter::rewriteStep);
         Steps.forEachStep(root, HistoryRewriter::rewriteStep);
         Steps.forEachStep(root, EndpointRewriter::rewriteStep);
+        Steps.forEachStep(root, MatchRewriter::rewriteStep);
         PathTraverserGenerator.installInto(root);
     }
 }

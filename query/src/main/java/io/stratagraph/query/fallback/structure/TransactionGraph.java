@@ -135,7 +135,7 @@ public final class TransactionGraph implements Graph {
     }
 
     /** Returns the transaction's object for {@code vertex}, which may have come from the client. */
-    private StoredVertex attachVertex(Vertex vertex) {
+    StoredVertex attachVertex(Vertex vertex) {
         return vertex instanceof StoredVertex stored ? stored : elements.getVertex(convertSuppliedId(vertex.id()));
     }
 

@@ -238,9 +238,7 @@ final class PlanBuilder {
             nodes.add(Search.ALL);
             return;
         }
-        Collection<?> ids = Arguments.unrollArguments(arguments);
-        requireSupport(!ids.isEmpty(), "the list of ids is empty");
-        nodes.addAll(createLookup(ids));
+        nodes.addAll(createLookup(Arguments.unrollArguments(arguments)));
     }
 
     /** Returns the nodes of {@code V(verticesOrIds)}. */
@@ -260,8 +258,7 @@ final class PlanBuilder {
         for (Object argument : Arguments.unrollArguments(arguments)) {
             ids.add(Arguments.toScalar(argument instanceof Edge edge ? edge.id() : argument));
         }
-        requireSupport(!ids.isEmpty() || arguments.length == 0, "the list of ids is empty");
-        nodes.add(ids.isEmpty() ? EdgeScan.ALL : new EdgeLookup(ids));
+        nodes.add(arguments.length == 0 ? EdgeScan.ALL : new EdgeLookup(ids));
     }
 
     private static String toDirectionName(Object[] arguments) {

@@ -287,6 +287,7 @@ final class WriteBuilder {
         options.forEach((option, argument) -> plans.put(option, buildMapOperand(argument)));
         builder.nodes.add(new ComputedMerge(
                 isEdge,
+                search instanceof Map,
                 buildMapOperand(search),
                 plans.get(Merge.onCreate),
                 plans.get(Merge.onMatch),

@@ -13,10 +13,14 @@ public final class MergeEndpoints {
     private MergeEndpoints() {}
 
     /**
-     * Returns {@code endpoint} with the keys {@code ~id} and {@code ~label} as their tokens. Refuses an entry that a search would ignore,
+     * Returns {@code endpoint} with the keys {@code ~id} and {@code ~label} as their tokens. Refuses an empty map, and an entry that a search would ignore,
      * because the edge would then join an arbitrary vertex.
      */
     public static Map<?, ?> createSearch(Map<?, ?> endpoint) {
+        if (endpoint.isEmpty()) {
+            throw new EvaluationException(
+                    "A map that is an endpoint of mergeE() is empty, and would select an arbitrary vertex");
+        }
         Map<@Nullable Object, @Nullable Object> search = LinkedHashMap.newLinkedHashMap(endpoint.size());
         endpoint.forEach((name, value) -> {
             Object key = T.id.getAccessor().equals(name)
