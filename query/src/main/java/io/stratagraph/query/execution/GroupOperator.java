@@ -53,7 +53,8 @@ final class GroupOperator extends BarrierOperator {
             return new RangeOperator(
                     valueScope,
                     new Range(0, 1),
-                    Operators.createPipeline(valueScope, node.value(), _ -> keyed.poll(Demand.ALL)));
+                    Operators.createPipeline(valueScope, node.value(), _ -> keyed.poll(Demand.ALL)),
+                    false);
         }
     }
 

@@ -80,6 +80,12 @@ final class Operators {
                 index += expand.conditions().size();
                 continue;
             }
+            if (plan.get(index) instanceof Range range
+                    && scope.isLoopBody()
+                    && Plans.keepsStateAcrossIterations(plan.subList(0, index))) {
+                operator = new RangeOperator(scope, range, input, true);
+                continue;
+            }
             boolean hasDistinctInput = index > 0
                     && plan.get(index - 1) instanceof Dedup dedup
                     && dedup.children().isEmpty()
@@ -121,7 +127,7 @@ final class Operators {
             case ReadProperties read ->
                 createRecordReader(scope, input, window -> ElementSteps.readProperties(scope, read, window));
             case Reduce reduce -> new ReduceOperator(scope, reduce.reduction(), input);
-            case Range range -> new RangeOperator(scope, range, input);
+            case Range range -> new RangeOperator(scope, range, input, false);
             case Dedup dedup ->
                 ScalarOperator.createOperator(scope, dedup.children(), input, new DedupAction(scope, dedup));
             case Unfold unfold ->

@@ -6,18 +6,21 @@ import io.stratagraph.query.plan.PlanNode.Range;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** {@code range}, {@code limit} and {@code skip}. With one invocation, it takes no input after the last row of the range. */
+/** {@code range}, {@code limit} and {@code skip}. With one invocation, it takes no input after the last row of the range, unless it must consume all. */
 final class RangeOperator implements Operator, Demand {
     private final Scope scope;
     private final long low;
     private final long high;
     private final Operator input;
+    private final boolean consumesAllInput;
     /** The traversers of each invocation so far, up to {@code high}. */
     private long[] counts;
 
     private Demand consumer = Demand.ALL;
 
-    RangeOperator(Scope scope, Range range, Operator input) {
+    /** {@code consumesAllInput} is for a range after a step whose state outlasts it, and which must therefore see every row. */
+    RangeOperator(Scope scope, Range range, Operator input, boolean consumesAllInput) {
+        this.consumesAllInput = consumesAllInput;
         this.scope = scope;
         this.low = range.low();
         this.high = range.high();
@@ -28,8 +31,8 @@ final class RangeOperator implements Operator, Demand {
     @Override
     public @Nullable TraverserBatch poll(Demand demand) {
         consumer = demand;
-        while (!(scope.hasOneInvocation() && counts[0] >= high)) {
-            TraverserBatch rows = input.poll(this);
+        while (consumesAllInput || !(scope.hasOneInvocation() && counts[0] >= high)) {
+            TraverserBatch rows = input.poll(consumesAllInput ? Demand.ALL : this);
             if (rows == null || rows.isEmpty()) {
                 return rows;
             }

@@ -87,6 +87,12 @@ final class Scope {
         return parent == null;
     }
 
+    /** Returns whether this scope has the invocations of a loop's iteration, so that a {@code dedup} in it outlasts it. */
+    @SuppressWarnings("ReferenceEquality") // A scope either opens an iteration or takes that of its parent.
+    boolean isLoopBody() {
+        return iteration != stateOwner.iteration;
+    }
+
     boolean hasOneInvocation() {
         return hasOneInvocation;
     }

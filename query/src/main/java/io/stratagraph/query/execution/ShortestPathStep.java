@@ -174,7 +174,7 @@ final class ShortestPathStep implements WindowOperator.Step {
         PathSearch(TraverserBatch input, VertexValue source) {
             this.input = input;
             this.source = source;
-            PathNode earlierPath = node.allowsCycle() || node.returnsPath() ? null : input.getPath(0);
+            PathNode earlierPath = node.readsEarlierPath() ? input.getPath(0) : null;
             if (earlierPath != null) {
                 earlierPath.getValues().stream()
                         .filter(value -> value instanceof ElementValue && !value.equals(source))
@@ -255,7 +255,7 @@ final class ShortestPathStep implements WindowOperator.Step {
                     && !forward.hasEnded()
                     && !backward.hasEnded()
                     && forward.depth + backward.depth < Math.min(bestHopCount - 1, node.maxHopCount())) {
-                Side side = forward.levelCost <= backward.levelCost ? forward : backward;
+                Side side = backward.hop.isEmpty() || forward.levelCost <= backward.levelCost ? forward : backward;
                 TraverserBatch rows = mustWait() ? null : side.pollLevel(searchScope);
                 if (rows == null) {
                     return null;

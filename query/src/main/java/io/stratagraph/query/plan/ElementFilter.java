@@ -4,12 +4,14 @@ import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.PropertyFilter;
+import io.stratagraph.model.query.TermFilter;
 import io.stratagraph.query.plan.value.EvaluationException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.tinkerpop.gremlin.process.traversal.P;
+import org.apache.tinkerpop.gremlin.process.traversal.PBiPredicate;
 import org.apache.tinkerpop.gremlin.structure.Element;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,23 @@ public record ElementFilter(
 
     public static ElementFilter ofPushdown(List<String> labels, List<PropertyFilter> filters) {
         return new ElementFilter(labels, filters, null, List.of(), List.of());
+    }
+
+    /** Returns the filter that passes the vertices which {@code terms} passes. It is all residual. */
+    public static ElementFilter ofTerms(TermFilter terms) {
+        PBiPredicate<Object, Object> test = TermTest.INSTANCE;
+        return new ElementFilter(
+                List.of(), List.of(), null, List.of(), List.of(new KeyTest(terms.getKey(), new P<>(test, terms))));
+    }
+
+    /** Its operand is a {@link TermFilter}, so that the plans of equal queries are equal. */
+    private enum TermTest implements PBiPredicate<Object, Object> {
+        INSTANCE;
+
+        @Override
+        public boolean test(Object value, Object terms) {
+            return ((TermFilter) terms).testValue(value);
+        }
     }
 
     public ElementFilter withIds(@Nullable Set<Object> newIds) {

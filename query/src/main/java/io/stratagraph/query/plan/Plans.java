@@ -1,6 +1,12 @@
 package io.stratagraph.query.plan;
 
 import io.stratagraph.model.query.AdjacencyQuery;
+import io.stratagraph.query.plan.NodeTraits.Dependency;
+import io.stratagraph.query.plan.NodeTraits.Output;
+import io.stratagraph.query.plan.NodeTraits.State;
+import io.stratagraph.query.plan.PlanNode.AddEdge;
+import io.stratagraph.query.plan.PlanNode.AddToSet;
+import io.stratagraph.query.plan.PlanNode.AddVertex;
 import io.stratagraph.query.plan.PlanNode.Apply;
 import io.stratagraph.query.plan.PlanNode.Barrier;
 import io.stratagraph.query.plan.PlanNode.Branch;
@@ -9,43 +15,47 @@ import io.stratagraph.query.plan.PlanNode.Combine;
 import io.stratagraph.query.plan.PlanNode.Compute;
 import io.stratagraph.query.plan.PlanNode.ComputedMerge;
 import io.stratagraph.query.plan.PlanNode.Dedup;
-import io.stratagraph.query.plan.PlanNode.Discard;
+import io.stratagraph.query.plan.PlanNode.Detach;
+import io.stratagraph.query.plan.PlanNode.Drop;
+import io.stratagraph.query.plan.PlanNode.DropDominated;
+import io.stratagraph.query.plan.PlanNode.DropProperties;
 import io.stratagraph.query.plan.PlanNode.EdgeLookup;
 import io.stratagraph.query.plan.PlanNode.EdgeScan;
-import io.stratagraph.query.plan.PlanNode.Endpoint;
 import io.stratagraph.query.plan.PlanNode.Expand;
 import io.stratagraph.query.plan.PlanNode.ExpandDistinct;
+import io.stratagraph.query.plan.PlanNode.Filter;
 import io.stratagraph.query.plan.PlanNode.GroupBy;
 import io.stratagraph.query.plan.PlanNode.Has;
-import io.stratagraph.query.plan.PlanNode.Identify;
 import io.stratagraph.query.plan.PlanNode.Interleave;
 import io.stratagraph.query.plan.PlanNode.Label;
-import io.stratagraph.query.plan.PlanNode.Load;
 import io.stratagraph.query.plan.PlanNode.Lookup;
 import io.stratagraph.query.plan.PlanNode.MapPath;
 import io.stratagraph.query.plan.PlanNode.MergeEdge;
 import io.stratagraph.query.plan.PlanNode.MergeRows;
 import io.stratagraph.query.plan.PlanNode.MergeVertex;
 import io.stratagraph.query.plan.PlanNode.OrderedRead;
+import io.stratagraph.query.plan.PlanNode.Prefetch;
 import io.stratagraph.query.plan.PlanNode.Range;
-import io.stratagraph.query.plan.PlanNode.ReadPath;
 import io.stratagraph.query.plan.PlanNode.ReadProperties;
-import io.stratagraph.query.plan.PlanNode.ReadSack;
 import io.stratagraph.query.plan.PlanNode.Reduce;
 import io.stratagraph.query.plan.PlanNode.Repeat;
+import io.stratagraph.query.plan.PlanNode.Scalar;
 import io.stratagraph.query.plan.PlanNode.Search;
 import io.stratagraph.query.plan.PlanNode.Select;
-import io.stratagraph.query.plan.PlanNode.Sort;
+import io.stratagraph.query.plan.PlanNode.SetProperties;
+import io.stratagraph.query.plan.PlanNode.SetProperty;
+import io.stratagraph.query.plan.PlanNode.ShortestPath;
+import io.stratagraph.query.plan.PlanNode.SortItems;
 import io.stratagraph.query.plan.PlanNode.TermSearch;
-import io.stratagraph.query.plan.PlanNode.TestPath;
+import io.stratagraph.query.plan.PlanNode.Unbatch;
 import io.stratagraph.query.plan.PlanNode.Unfold;
+import io.stratagraph.query.plan.PlanNode.UpdateSack;
 import io.stratagraph.query.plan.PlanNode.Write;
 import io.stratagraph.query.plan.value.Combiner;
-import io.stratagraph.query.plan.value.PropertyView;
+import io.stratagraph.transaction.search.TermSearchPlanner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import org.apache.tinkerpop.gremlin.process.traversal.Order;
 import org.apache.tinkerpop.gremlin.process.traversal.Pop;
 import org.jspecify.annotations.Nullable;
 
@@ -101,7 +111,7 @@ public final class Plans {
 
     /** Returns whether the output for a row can depend on other rows of its invocation. */
     public static boolean isStateful(PlanNode node) {
-        return node instanceof Range || node instanceof Dedup || consumesAllInput(node);
+        return NodeTraits.classifyNode(node).state() != State.NONE;
     }
 
     /** Returns whether {@code node} replaces all rows of an invocation, or none, by one new traverser. */
@@ -120,48 +130,20 @@ public final class Plans {
 
     /** Returns whether {@code node} emits nothing, and runs no write, before the end of its input. */
     public static boolean consumesAllInput(PlanNode node) {
-        return node instanceof Barrier
-                || (node instanceof MergeRows merge && merge.isComplete())
-                || (node instanceof Branch branch && branch.collectsInput())
-                || (node instanceof Repeat loop && loop.inputLimit() == Integer.MAX_VALUE);
+        return NodeTraits.classifyNode(node).state() == State.ALL_ROWS;
     }
 
     /** Returns whether {@code node} emits exactly one row per input row, in order, and has no effect. */
     public static boolean isOneToOne(PlanNode node) {
-        return switch (node) {
-            case Label _, Endpoint _, Identify _, ReadPath _, ReadSack _, Load _ -> true;
-            case Compute compute -> compute.isTotal();
-            case Combine combine -> combine.isTotal();
-            case MapPath map -> map.children().stream().flatMap(List::stream).allMatch(Plans::isOneToOne);
-            case ReadProperties read -> read.view() != PropertyView.VALUE && read.view() != PropertyView.VALUES;
-            default -> false;
-        };
+        return NodeTraits.classifyNode(node).output() == Output.ONE_PER_ROW;
     }
 
     /** Returns whether {@code node} emits at most one traverser per invocation, given whether its input has at most one. */
     public static boolean hasSingleOutput(PlanNode node, boolean hasSingleInput) {
-        return switch (node) {
-            case Reduce _, GroupBy _, Discard _ -> true;
-            case Range range -> hasSingleInput || range.high() - range.low() <= 1;
-            case Lookup lookup -> hasSingleInput && lookup.ids().size() <= 1;
-            case ReadProperties read -> hasSingleInput && read.view() != PropertyView.VALUES;
-            case Expand _,
-                    ExpandDistinct _,
-                    Search _,
-                    OrderedRead _,
-                    EdgeScan _,
-                    ChooseByEdgeOrder _,
-                    EdgeLookup _,
-                    Unfold _,
-                    Apply _,
-                    Branch _,
-                    Repeat _,
-                    Interleave _,
-                    MergeVertex _,
-                    MergeEdge _,
-                    ComputedMerge _,
-                    TermSearch _ -> false;
-            default -> hasSingleInput;
+        return switch (NodeTraits.classifyNode(node).output()) {
+            case ONE_PER_ROW, AT_MOST_ONE_PER_ROW -> hasSingleInput;
+            case AT_MOST_ONE_PER_INVOCATION -> true;
+            case ANY -> false;
         };
     }
 
@@ -179,10 +161,42 @@ public final class Plans {
             case Search search -> search.filter();
             case EdgeScan scan -> scan.filter();
             case EdgeLookup _ -> ElementFilter.ALL;
-            case Expand expand
-            when expand.getQuery().output() == AdjacencyQuery.Output.EDGES ->
-                ElementFilter.ofPushdown(List.of(), expand.getQuery().filters());
-            default -> null;
+            case TermSearch search -> ElementFilter.ofTerms(TermSearchPlanner.parseFilter(search.parameters()));
+            case Expand expand ->
+                expand.getQuery().output() == AdjacencyQuery.Output.EDGES
+                        ? ElementFilter.ofPushdown(List.of(), expand.getQuery().filters())
+                        : null;
+            // A test for existence follows a look-up, and a merge tests its own matches.
+            case Lookup _, MergeVertex _, MergeEdge _, ComputedMerge _ -> null;
+            // A barrier follows the first two in a query that writes, which never has the third. The last has one
+            // result.
+            case OrderedRead _, ChooseByEdgeOrder _, ExpandDistinct _, ShortestPath _ -> null;
+            // The reads in their children get tests of their own.
+            case Apply _, Branch _, Repeat _, Interleave _ -> null;
+            case Scalar _,
+                    Filter _,
+                    Barrier _,
+                    ReadProperties _,
+                    Unfold _,
+                    Label _,
+                    Detach _,
+                    Combine _,
+                    UpdateSack _,
+                    MapPath _,
+                    SortItems _,
+                    Range _,
+                    Dedup _,
+                    MergeRows _,
+                    DropDominated _,
+                    Unbatch _,
+                    Prefetch _,
+                    AddVertex _,
+                    AddEdge _,
+                    SetProperty _,
+                    SetProperties _,
+                    AddToSet _,
+                    DropProperties _,
+                    Drop _ -> null;
         };
         return filter == null ? null : new Has(filter, KeyDemand.NONE, true);
     }
@@ -204,36 +218,51 @@ public final class Plans {
                 && !containsNode(operand, Plans::usesMoreThanValue);
     }
 
+    /** Returns whether {@code node} itself reads the history of a row, draws random numbers or has an effect. */
     public static boolean usesMoreThanValue(PlanNode node) {
-        return node instanceof Select
-                || node instanceof ReadPath
-                || node instanceof TestPath
-                || node instanceof ReadSack
-                || node instanceof Write
-                || isRandom(node);
+        return NodeTraits.classifyNode(node).dependency() != Dependency.NONE;
+    }
+
+    /** Returns whether it matters how often {@code node} itself runs for one row. */
+    public static boolean differsPerRun(PlanNode node) {
+        return switch (NodeTraits.classifyNode(node).dependency()) {
+            case NONE, HISTORY -> false;
+            case RANDOMNESS, EFFECT -> true;
+        };
     }
 
     /** Returns whether {@code node} or one of its descendants sorts, on the front server or in storage. */
     public static boolean definesSequence(PlanNode node) {
         return containsNode(
-                node,
-                nested -> nested instanceof Sort
-                        || nested instanceof PlanNode.SortItems
-                        || (nested instanceof Expand expand && expand.getQuery().order() != null));
+                node, nested -> switch (NodeTraits.classifyNode(nested).ordering()) {
+                    case SORTS, SORTS_PER_ROW -> true;
+                    case KEEPS, GROUPS, INTERLEAVES -> false;
+                });
     }
 
     public static boolean isRandom(PlanNode node) {
-        return node instanceof Sort sort && sort.orders().contains(Order.shuffle);
+        return NodeTraits.classifyNode(node).dependency() == Dependency.RANDOMNESS;
     }
 
     /** Returns whether the output of {@code plan} can alternate among invocations although its input is sorted by invocation. */
     public static boolean interleavesInvocations(List<PlanNode> plan) {
-        for (int index = plan.size() - 1; index >= 0 && !(plan.get(index) instanceof Barrier); index--) {
-            PlanNode node = plan.get(index);
-            if (node instanceof Repeat || (node instanceof Branch branch && branch.collectsInput())) {
-                return true;
-            }
+        boolean isInterleaved = false;
+        for (int index = 0; index < plan.size(); index++) {
+            isInterleaved = switch (NodeTraits.classifyNode(plan.get(index)).ordering()) {
+                case KEEPS, SORTS_PER_ROW -> isInterleaved;
+                case SORTS, GROUPS -> false;
+                case INTERLEAVES -> true;
+            };
         }
-        return false;
+        return isInterleaved;
+    }
+
+    /** Returns whether a {@code dedup} among {@code nodes} of a loop's body, or in their branches, keeps its state for later iterations. */
+    public static boolean keepsStateAcrossIterations(List<PlanNode> nodes) {
+        return nodes.stream()
+                .anyMatch(node ->
+                        (node instanceof Interleave interleave ? interleave.node() : node) instanceof Branch branch
+                                ? branch.options().stream().anyMatch(Plans::keepsStateAcrossIterations)
+                                : node instanceof Dedup dedup && dedup.spansIterations());
     }
 }

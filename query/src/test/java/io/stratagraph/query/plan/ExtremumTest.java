@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.value.GremlinValues;
 import io.stratagraph.query.plan.value.Extremum;
+import io.stratagraph.query.plan.value.Reduction;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -43,6 +44,19 @@ class ExtremumTest {
                     values.forEach(third -> assertThat(extremum.apply(result, third))
                             .isEqualTo(extremum.apply(first, extremum.apply(second, third))));
                 }
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listComparableValues")
+    void reducesAListToOneRepresentationInAnyOrder(List<Object> values) {
+        for (Reduction reduction : List.of(Reduction.MIN, Reduction.MAX)) {
+            for (Object first : values) {
+                values.stream()
+                        .filter(second -> GremlinValues.compareForOrder(first, second) == 0 && !Extremum.isNaN(first))
+                        .forEach(second -> assertThat(reduction.reduceItems(List.of(first, second)))
+                                .hasToString(String.valueOf(reduction.reduceItems(List.of(second, first)))));
             }
         }
     }

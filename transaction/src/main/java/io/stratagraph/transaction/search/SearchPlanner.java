@@ -98,7 +98,11 @@ public final class SearchPlanner {
             IndexScan orderScan,
             List<IndexScan> otherScans,
             SearchOrder order) {
+        // A cursor discards postings as if each vertex had one value, and the verifier accepts only a vertex's first
+        // posting.
+        boolean appliesCursor = order.cursor() != null && order.ties() != SearchOrder.Ties.STORED;
         boolean listsMultiValuedFirst = orderScan.hasMultiValuedKey()
+                || appliesCursor
                 || (order.listsMultiValuedFirst() && orderScan.shape() != Shape.ALL_VALUES);
         IndexDefinition index = orderScan.index();
         List<String> tieKeys = index.properties()

@@ -25,16 +25,26 @@ public final class TermSearchPlanner {
 
     /** Returns the plan, or throws {@code INVALID_REQUEST} for wrong {@code parameters} or a missing index. */
     public static SearchPlan plan(Schema schema, long timestamp, Map<?, ?> parameters) {
-        String mode = MODES.stream().filter(parameters::containsKey).findFirst().orElse(null);
-        boolean hasLabel = parameters.containsKey("label");
-        if (mode == null || parameters.size() != REQUIRED_PARAMETER_COUNT + (hasLabel ? 1 : 0)) {
-            throw StratagraphException.invalidRequest(USAGE + ", but got " + parameters.keySet());
-        }
-        String label = hasLabel ? getString(parameters, "label") : IndexDefinition.ANY_LABEL;
+        String mode = getMode(parameters);
+        String label = parameters.containsKey("label") ? getString(parameters, "label") : IndexDefinition.ANY_LABEL;
         IndexType type = mode.equals(TermFilter.CIDR_MODE) ? IndexType.IP : IndexType.TEXT;
         IndexDefinition index = getIndex(schema, timestamp, label, getString(parameters, "property"), type);
-        TermFilter filter = new TermFilter(index.getOnlyProperty(), mode, getString(parameters, mode));
+        TermFilter filter = parseFilter(parameters);
         return new SearchPlan(label, List.of(), filter, planScans(index, filter), null);
+    }
+
+    /** Returns the condition on the searched property, or throws {@code INVALID_REQUEST} for wrong {@code parameters}. */
+    public static TermFilter parseFilter(Map<?, ?> parameters) {
+        String mode = getMode(parameters);
+        return new TermFilter(getString(parameters, "property"), mode, getString(parameters, mode));
+    }
+
+    private static String getMode(Map<?, ?> parameters) {
+        String mode = MODES.stream().filter(parameters::containsKey).findFirst().orElse(null);
+        if (mode == null || parameters.size() != REQUIRED_PARAMETER_COUNT + (parameters.containsKey("label") ? 1 : 0)) {
+            throw StratagraphException.invalidRequest(USAGE + ", but got " + parameters.keySet());
+        }
+        return mode;
     }
 
     private static List<IndexScan> planScans(IndexDefinition index, TermFilter filter) {

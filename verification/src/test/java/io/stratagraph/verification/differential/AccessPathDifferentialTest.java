@@ -8,6 +8,7 @@ import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
+import io.stratagraph.query.execution.batch.TraverserBatch;
 import io.stratagraph.query.language.Query;
 import io.stratagraph.query.plan.compiler.Compilation;
 import io.stratagraph.query.plan.compiler.QueryCompiler;
@@ -36,6 +37,7 @@ import org.apache.tinkerpop.gremlin.structure.Vertex;
 import org.apache.tinkerpop.gremlin.structure.VertexProperty;
 import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -97,6 +99,23 @@ class AccessPathDifferentialTest {
         assertThat(differences).isEmpty();
     }
 
+    @Test
+    void matchesTinkerGraphInLoopsOverSeveralBatches() {
+        long seed = DifferentialTest.getSeeds().findFirst().orElseThrow();
+        runner.front.applySchema(SchemaFile.parse(RandomData.SCHEMA, "schema"));
+        loadGraph(new RandomData(seed, false, true), 7_000);
+        nextQuerySeed = seed * 1_000_000;
+
+        for (int index = 0; index < 30; index++) {
+            compareRandomQuery(
+                    (data, g) -> new LoopGenerator(data).generateLimitedLoop(g, 1L),
+                    query -> runner.runQuery(query).results());
+        }
+
+        assertThat(reference.V(1L).inE("paid").count().next()).isGreaterThan(TraverserBatch.MAX_SIZE);
+        assertThat(differences).isEmpty();
+    }
+
     /** Half of the edges join vertices that queries name, so those of a large graph are supernodes. */
     private void loadGraph(RandomData data, int vertexCount) {
         List<Vertex> vertices = new ArrayList<>();
@@ -152,11 +171,15 @@ class AccessPathDifferentialTest {
     private void compareQuery(
             BiFunction<AccessPathGenerator, GraphTraversalSource, GraphTraversal<?, ?>> generator,
             Function<Query, List<Object>> executor) {
+        compareRandomQuery((data, g) -> generator.apply(new AccessPathGenerator(data), g), executor);
+    }
+
+    private void compareRandomQuery(
+            BiFunction<RandomData, GraphTraversalSource, GraphTraversal<?, ?>> generator,
+            Function<Query, List<Object>> executor) {
         long seed = nextQuerySeed++;
         Bytecode bytecode = generator
-                .apply(
-                        new AccessPathGenerator(new RandomData(seed, false, true)),
-                        EmptyGraph.instance().traversal())
+                .apply(new RandomData(seed, false, true), EmptyGraph.instance().traversal())
                 .asAdmin()
                 .getBytecode();
         String text = bytecode.toString();
@@ -167,7 +190,7 @@ class AccessPathDifferentialTest {
         StringBuilder errors = new StringBuilder();
         List<String> expected = formatResults(
                 () -> generator
-                        .apply(new AccessPathGenerator(new RandomData(seed, true, true)), reference)
+                        .apply(new RandomData(seed, true, true), reference)
                         .toList(),
                 errors);
         List<String> actual = formatResults(() -> executor.apply(query), errors);

@@ -54,6 +54,7 @@ class DifferentialTest {
     private static final int INTERLEAVING_ROUND_COUNT = 30;
     private static final int EQUIVALENT_FORM_ROUND_COUNT = 20;
     private static final int ACCESS_PATH_ROUND_COUNT = 40;
+    private static final int LOOP_ROUND_COUNT = 30;
     private static final int CONCURRENT_WRITE_COUNT = 8;
     private static final int READS_PER_TRANSACTION = 9;
     private static final int READS_PER_ROUND = Integer.getInteger("differential.readsPerRound", READS_PER_TRANSACTION);
@@ -221,6 +222,29 @@ class DifferentialTest {
                         executor);
             }
         }
+        assertThat(differences).isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource("getSeeds")
+    void matchesTinkerGraphInLoopsAndGroups(long seed) {
+        executor.V().drop().iterate();
+        nextQuerySeed = seed * 1_000_000;
+        for (int index = 0; index < DENSE_WRITE_COUNT; index++) {
+            compareQuery(
+                    createTestCase(
+                            index < INITIAL_WRITE_COUNT / 2
+                                    ? DifferentialTest::generateWrite
+                                    : (data, g) -> new WriteGenerator(data).generateInsertion(g)),
+                    executor);
+        }
+        for (int round = 1; round <= LOOP_ROUND_COUNT && differences.size() < MAX_DIFFERENCE_COUNT; round++) {
+            runRound(
+                    round,
+                    (data, g) -> new WriteGenerator(data).generateInsertion(g),
+                    (data, g) -> new LoopGenerator(data).generateRead(g));
+        }
+
         assertThat(differences).isEmpty();
     }
 

@@ -14,6 +14,7 @@ import java.util.UUID;
 import org.apache.tinkerpop.gremlin.driver.Client;
 import org.apache.tinkerpop.gremlin.driver.Cluster;
 import org.apache.tinkerpop.gremlin.driver.Result;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.process.traversal.util.TraversalMetrics;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -450,6 +451,92 @@ class QuerySemanticsTest {
                 .hasMessageContaining("CONSTRAINT_VIOLATION");
         assertThat(runScript(client, addition.formatted(unequal) + "g.V().hasLabel('plan').count()"))
                 .isEqualTo("[2]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "V([]).drop()",
+                "V(noIds).property('risk',0)",
+                "E({}).drop()",
+                "V([noIds]).drop()",
+                "V('a1').addE('knows').to(V(noIds))",
+                "V('a1').sideEffect(E(noIds).drop())",
+                "V([]).count().next(); g.V('a1').drop()",
+                "V(g.V().hasLabel('absent').id().toList()).drop()",
+                "V('a1').property('risk',g.V(g.V('absent').toList()).count().next())",
+                "mergeV(null).option(onMatch,[risk:0])",
+                "mergeE(null).option(onMatch,[risk:0])",
+                "mergeV(null).property('risk',0)",
+                "mergeV(noEntries).option(onMatch,[risk:0])",
+                "mergeV(g.inject([:]).next()).option(onMatch,[risk:0])",
+                "mergeV([(T.id):[]]).option(onMatch,[risk:0])",
+                "mergeE([(Direction.OUT):noIds]).option(onMatch,[risk:0])",
+                "inject([(T.id):[]]).mergeV().option(onMatch,[risk:0])",
+                "inject([region:'us'],null).mergeV().option(onMatch,[risk:0])",
+                "inject([other:1]).mergeV(project('region').by(select('region'))).option(onMatch,[risk:0])",
+                "inject(1).mergeE(constant([:])).property('risk',0)",
+                "mergeE([(T.label):'e',(from):Merge.outV,(to):'a1']).option(Merge.outV,[:])"
+            })
+    void refusesAWriteToAnEmptySelection(String steps) {
+        Map<String, Object> bindings = Map.of("noIds", List.of(), "noEntries", Map.of());
+        String readGraph = "g.V().order().by(id).union(identity(),outE().order().by(id)).valueMap(true)";
+        runScript(client, CREATE_GRAPH);
+        String expectedGraph = runScript(client, readGraph);
+
+        for (String source : SOURCES) {
+            assertThatThrownBy(() -> runScript(client, source + "." + steps, bindings), source)
+                    .hasMessageContainingAll("INVALID_REQUEST", "empty");
+        }
+        Client session = driver.connect(UUID.randomUUID().toString());
+        try {
+            runScript(session, "g.tx().begin()");
+            assertThatThrownBy(() -> runScript(session, "g." + steps, bindings))
+                    .hasMessageContainingAll("INVALID_REQUEST", "empty");
+        } finally {
+            session.close();
+        }
+        assertThat(runScript(client, readGraph)).isEqualTo(expectedGraph);
+    }
+
+    @Test
+    void refusesAnEmptyListOfIdsAfterRequestsOfTheSameShape() {
+        runScript(client, CREATE_GRAPH);
+        GraphTraversalSource g = cluster.connect(0);
+
+        for (int index = 0; index < 50; index++) {
+            g.V(List.of("absent" + index)).drop().iterate();
+            runScript(client, "g.V(ids).drop()", Map.of("ids", List.of("absent" + index)));
+        }
+
+        assertThatThrownBy(() -> g.V(List.of()).drop().iterate()).hasMessageContaining("list of ids in V() is empty");
+        assertThatThrownBy(() -> runScript(client, "g.V(ids).drop()", Map.of("ids", List.of())))
+                .hasMessageContaining("list of ids in V() is empty");
+        assertThat(g.V(List.of()).toList()).isEmpty();
+        assertThat(g.V().count().next()).isEqualTo(4);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            inject([account]).unfold().values('risk')                                   | [99]
+            inject([payer:account]).select('payer').not(has('risk',99)).addE('x').to(V('a1')) | []
+            inject(1).map(constant(account)).values('risk')                             | [99]
+            withSideEffect('s',{account}).inject(1).select('s').unfold().values('risk') | [99]
+            withSack(account).inject(1).sack().values('risk')                           | [99]
+            inject([]).combine([account]).unfold().values('risk')                       | [99]
+            inject(route).unfold().values('risk')                                       | [99, 99]
+            inject([kept]).unfold().union(values('risk'),inV().values('risk'))          | [99, 99]
+            V('a2').drop().iterate(); g.inject([account]).unfold().has('region').count() | [0]
+            """)
+    void readsTheStoredPropertiesOfElementsThatTheClientSends(String steps, String expected) {
+        runScript(client, CREATE_GRAPH);
+        Map<String, Object> bindings = Map.of(
+                "account", client.submit("g.V('a2')").one().getVertex(),
+                "route", client.submit("g.V('a2').out().path()").one().getPath(),
+                "kept", client.submit("g.V('a1').outE('knows')").one().getEdge());
+        runScript(client, "g.V().union(identity(),outE()).property('risk',99)");
+
+        assertThat(runScript(client, "g." + steps, bindings)).isEqualTo(expected);
     }
 
     @Test

@@ -8,6 +8,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.Step;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.Traverser;
 import org.apache.tinkerpop.gremlin.process.traversal.step.Barrier;
+import org.apache.tinkerpop.gremlin.process.traversal.step.Grouping;
 import org.apache.tinkerpop.gremlin.process.traversal.step.TraversalParent;
 import org.apache.tinkerpop.gremlin.process.traversal.step.branch.BranchStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.branch.LocalStep;
@@ -277,6 +278,9 @@ final class UnbulkPlanner {
                 StepEffects.containsStep(
                         optional.getLocalChildren(),
                         nested -> differsPerRun(nested) || Steps.isComputingBarrier(nested));
+            // A group passes the bulk to its value, and runs that up to its first barrier once per traverser.
+            case Grouping<?, ?, ?> group
+            when group.getValueTraversal().getSteps().stream().anyMatch(UnbulkPlanner::differsForBulk) -> true;
             case TraversalParent parent ->
                 StepEffects.containsStep(parent.getLocalChildren(), UnbulkPlanner::differsPerRun)
                         || parent.getGlobalChildren().stream()
@@ -284,6 +288,13 @@ final class UnbulkPlanner {
                                 .anyMatch(UnbulkPlanner::ignoresBulk);
             default -> false;
         };
+    }
+
+    /** Returns whether one run of {@code step} on a bulk may differ from one run for each of its traversers. */
+    private static boolean differsForBulk(Step<?, ?> step) {
+        return ignoresBulk(step)
+                || (step instanceof TraversalParent parent
+                        && StepEffects.containsStep(parent.getGlobalChildren(), Steps::isComputingBarrier));
     }
 
     private static boolean differsPerRun(Step<?, ?> step) {

@@ -7,10 +7,12 @@ import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
 import io.stratagraph.model.query.Disjunction;
 import io.stratagraph.model.query.PropertyOrder;
+import io.stratagraph.model.query.TermFilter;
 import io.stratagraph.model.query.VertexQuery;
 import io.stratagraph.transaction.GraphReader;
 import io.stratagraph.transaction.VertexSearch;
 import io.stratagraph.transaction.read.Page;
+import io.stratagraph.transaction.search.TermSearchPlanner;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -46,12 +48,14 @@ public final class ElementSearch {
     private final TransactionBridge bridge;
     private final ElementCache elements;
     private final SearchRegistrar registrar;
+    private final boolean isMutating;
 
     ElementSearch(TransactionGraph graph, TransactionBridge bridge, ElementCache elements, boolean isMutating) {
         this.graph = graph;
         this.bridge = bridge;
         this.elements = elements;
         this.registrar = new SearchRegistrar(bridge, isMutating);
+        this.isMutating = isMutating;
     }
 
     /** Returns the vertices that exist among {@code clientIds}, which may also be elements, in their order. */
@@ -185,7 +189,14 @@ public final class ElementSearch {
     Iterator<Vertex> searchTerms(Map<?, ?> parameters, int expectedCount) {
         Function<GraphReader, CompletableFuture<Page<VertexRecord>>> search =
                 reader -> reader.findVertices(reader.planTermSearch(parameters), expectedCount);
-        return iterateVertices(bridge.readAndRegister(search));
+        Iterator<Vertex> hits = iterateVertices(bridge.readAndRegister(search));
+        if (!isMutating) {
+            return hits;
+        }
+        // The write for an earlier hit may have changed the searched property.
+        TermFilter filter = TermSearchPlanner.parseFilter(parameters);
+        return IteratorUtils.filter(
+                hits, hit -> IteratorUtils.anyMatch(hit.values(filter.getKey()), filter::testValue));
     }
 
     private Iterator<Vertex> iterateVertices(Page<VertexRecord> first) {

@@ -15,15 +15,12 @@ import io.stratagraph.query.plan.PlanNode.ExpandDistinct;
 import io.stratagraph.query.plan.PlanNode.Filter;
 import io.stratagraph.query.plan.PlanNode.Label;
 import io.stratagraph.query.plan.PlanNode.Range;
-import io.stratagraph.query.plan.PlanNode.ReadPath;
 import io.stratagraph.query.plan.PlanNode.ReadProperties;
-import io.stratagraph.query.plan.PlanNode.ReadSack;
 import io.stratagraph.query.plan.PlanNode.Repeat;
 import io.stratagraph.query.plan.PlanNode.Scalar;
 import io.stratagraph.query.plan.PlanNode.Select;
 import io.stratagraph.query.plan.PlanNode.Sort;
 import io.stratagraph.query.plan.PlanNode.Test;
-import io.stratagraph.query.plan.PlanNode.TestPath;
 import io.stratagraph.query.plan.PlanNode.Where;
 import io.stratagraph.query.plan.Plans;
 import java.util.ArrayList;
@@ -210,8 +207,6 @@ final class DistinctPathRules {
             }
             return Plans.isLabelCount(plan, index) ? use.addCountedLabel(select.key()) : null;
         }
-        return node instanceof ReadPath || node instanceof TestPath || node instanceof ReadSack || Plans.isRandom(node)
-                ? null
-                : addUses(use, node.children());
+        return Plans.usesMoreThanValue(node) ? null : addUses(use, node.children());
     }
 }

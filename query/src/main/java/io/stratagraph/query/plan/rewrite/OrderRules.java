@@ -5,6 +5,7 @@ import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyOrder;
 import io.stratagraph.query.language.TieBreaker;
 import io.stratagraph.query.plan.ElementFilter;
+import io.stratagraph.query.plan.PathMode;
 import io.stratagraph.query.plan.PlanNode;
 import io.stratagraph.query.plan.PlanNode.Dedup;
 import io.stratagraph.query.plan.PlanNode.Exists;
@@ -50,9 +51,9 @@ final class OrderRules {
      * elements with a tie-breaker, or of property values by themselves. In a loop, {@code tail()} has another meaning.
      * Steps in between that may drop a row also become a condition of the reverse order.
      */
-    static void reverseTails(List<PlanNode> plan, PlanUsage usage) {
+    static void reverseTails(List<PlanNode> plan, PlanUsage usage, PlanRewriter query) {
         for (int index = 1; usage.hasSingleInput() && index < plan.size(); index++) {
-            if (plan.get(index) instanceof Sort sort && hasTotalOrder(sort, plan.subList(0, index))) {
+            if (plan.get(index) instanceof Sort sort && hasTotalOrder(sort, plan.subList(0, index), query)) {
                 int next = index + 1;
                 while (next < plan.size() && ValueTracker.canFollow(plan.get(next))) {
                     next++;
@@ -75,7 +76,7 @@ final class OrderRules {
         return key != null && key.equals(PushdownRules.findKey(sort.children().getFirst()));
     }
 
-    private static boolean hasTotalOrder(Sort sort, List<PlanNode> earlierSteps) {
+    private static boolean hasTotalOrder(Sort sort, List<PlanNode> earlierSteps, PlanRewriter query) {
         List<PlanNode> moves = earlierSteps.reversed().stream()
                 .filter(node -> !(node instanceof Filter || node instanceof Label))
                 .limit(2)
@@ -90,7 +91,20 @@ final class OrderRules {
                 && (source instanceof Search
                         || (source instanceof Expand expand
                                 && expand.getQuery().output() == AdjacencyQuery.Output.EDGES))
-                && (!sortsValues || !Plans.containsNode(earlierSteps, Label.class::isInstance));
+                && (!sortsValues || !Plans.containsNode(earlierSteps, Label.class::isInstance))
+                && (sortsValues || !mayDistinguishTies(source, earlierSteps, query));
+    }
+
+    /** Returns whether several rows may be at one result of {@code source}, and differ. A reverse sort is stable too, so it would keep the first of them. */
+    private static boolean mayDistinguishTies(PlanNode source, List<PlanNode> earlierSteps, PlanRewriter query) {
+        boolean hasSingleInput = true;
+        for (PlanNode node : earlierSteps.subList(0, earlierSteps.lastIndexOf(source))) {
+            hasSingleInput = Plans.hasSingleOutput(node, hasSingleInput);
+        }
+        return !hasSingleInput
+                && (query.pathMode() != PathMode.NONE
+                        || query.distinguishesRows()
+                        || (source instanceof Expand expand && expand.queries().size() > 1));
     }
 
     private static Sort reverseSort(Sort sort) {

@@ -22,7 +22,7 @@ public record PlanRewriter(
         if (isScalar(plan)) {
             return;
         }
-        OrderRules.reverseTails(plan, usage);
+        OrderRules.reverseTails(plan, usage, this);
         PushdownRules.pushDown(plan, usage, this);
         ShortestPathRule.replaceLoops(plan, usage, this);
         ProjectionRules.restrictKeys(plan, usage, pathMode);

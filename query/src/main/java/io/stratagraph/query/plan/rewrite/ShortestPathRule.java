@@ -68,8 +68,15 @@ final class ShortestPathRule {
     }
 
     private PlanNode createSearch() {
-        PlanNode search =
-                new ShortestPath(createHop(false), createHop(true), exit.target(), !isSimple, maxHopCount, false);
+        // In a backward hop, otherV() would be the end at which the forward hop starts.
+        boolean testsOtherEnd = Plans.containsNode(filters.get(1), new Endpoint(null)::equals);
+        PlanNode search = new ShortestPath(
+                createHop(false),
+                testsOtherEnd ? List.of() : createHop(true),
+                exit.target(),
+                !isSimple,
+                maxHopCount,
+                false);
         return exit.includesStart()
                 ? new Apply(List.of(List.of(new Has(exit.target())), List.of(search)), true)
                 : search;
@@ -127,7 +134,8 @@ final class ShortestPathRule {
         boolean hasOneResult = isDistinct && ids != null && ids.size() == 1 && !exit.mayRepeatWalks();
         boolean usesFirstResult = usage.findLimit(plan, consumerIndex) == 1
                 || (hasSingleInput && takesLeastLength(plan.subList(consumerIndex, plan.size())));
-        if (isDistinct && !hasSingleInput) {
+        // In the body of another loop, the dedup also has the state of the earlier iterations.
+        if (isDistinct && !(hasSingleInput && usage.hasSingleInput())) {
             return;
         }
         if (!exit.endsOtherWalks() && (hasOneResult || usesFirstResult)) {
@@ -178,12 +186,16 @@ final class ShortestPathRule {
                     draft.directions.stream().map(Direction::getOpposite).toList();
         }
         List<PlanNode> hop = new ArrayList<>(filters.get(isBackward ? 2 : 0));
-        hop.add(draft.toNode());
+        int expansionIndex = hop.size();
         if (draft.output == AdjacencyQuery.Output.EDGES) {
             hop.addAll(filters.get(1));
             hop.add(new Endpoint(null));
         }
         hop.addAll(filters.get(isBackward ? 0 : 2));
+        if (isBackward) {
+            draft.setLaterSteps(List.copyOf(hop.subList(expansionIndex, hop.size())), false);
+        }
+        hop.add(expansionIndex, draft.toNode());
         return hop;
     }
 }

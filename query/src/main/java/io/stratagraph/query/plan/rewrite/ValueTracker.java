@@ -14,7 +14,6 @@ import io.stratagraph.query.plan.PlanNode.ReadProperties;
 import io.stratagraph.query.plan.PlanNode.Scalar;
 import io.stratagraph.query.plan.PlanNode.Select;
 import io.stratagraph.query.plan.PlanNode.Unfold;
-import io.stratagraph.query.plan.PlanNode.Write;
 import io.stratagraph.query.plan.Plans;
 import io.stratagraph.query.plan.value.ConstantFunction;
 import io.stratagraph.query.plan.value.Projection;
@@ -86,7 +85,7 @@ final class ValueTracker {
                         || node instanceof Combine
                         || node instanceof Detach
                         || node instanceof Unfold)
-                && !Plans.containsNode(node, nested -> nested instanceof Write || Plans.isRandom(nested));
+                && !Plans.containsNode(node, Plans::differsPerRun);
     }
 
     Origin getCurrent() {

@@ -9,23 +9,47 @@ import io.stratagraph.query.plan.PlanNode.AddEdge;
 import io.stratagraph.query.plan.PlanNode.AddToSet;
 import io.stratagraph.query.plan.PlanNode.AddVertex;
 import io.stratagraph.query.plan.PlanNode.Apply;
+import io.stratagraph.query.plan.PlanNode.Barrier;
 import io.stratagraph.query.plan.PlanNode.Branch;
+import io.stratagraph.query.plan.PlanNode.ChooseByEdgeOrder;
+import io.stratagraph.query.plan.PlanNode.Combine;
 import io.stratagraph.query.plan.PlanNode.ComputedMerge;
+import io.stratagraph.query.plan.PlanNode.Dedup;
+import io.stratagraph.query.plan.PlanNode.Detach;
 import io.stratagraph.query.plan.PlanNode.Drop;
+import io.stratagraph.query.plan.PlanNode.DropDominated;
 import io.stratagraph.query.plan.PlanNode.DropProperties;
 import io.stratagraph.query.plan.PlanNode.EdgeLookup;
+import io.stratagraph.query.plan.PlanNode.Exists;
 import io.stratagraph.query.plan.PlanNode.Expand;
+import io.stratagraph.query.plan.PlanNode.ExpandDistinct;
 import io.stratagraph.query.plan.PlanNode.Has;
 import io.stratagraph.query.plan.PlanNode.Interleave;
+import io.stratagraph.query.plan.PlanNode.Label;
+import io.stratagraph.query.plan.PlanNode.Load;
+import io.stratagraph.query.plan.PlanNode.Lookup;
+import io.stratagraph.query.plan.PlanNode.MapPath;
 import io.stratagraph.query.plan.PlanNode.MergeEdge;
+import io.stratagraph.query.plan.PlanNode.MergeRows;
 import io.stratagraph.query.plan.PlanNode.MergeVertex;
+import io.stratagraph.query.plan.PlanNode.OrderedRead;
+import io.stratagraph.query.plan.PlanNode.Prefetch;
+import io.stratagraph.query.plan.PlanNode.Range;
 import io.stratagraph.query.plan.PlanNode.ReadProperties;
 import io.stratagraph.query.plan.PlanNode.Repeat;
+import io.stratagraph.query.plan.PlanNode.Scalar;
 import io.stratagraph.query.plan.PlanNode.Search;
 import io.stratagraph.query.plan.PlanNode.SetProperties;
 import io.stratagraph.query.plan.PlanNode.SetProperty;
+import io.stratagraph.query.plan.PlanNode.ShortestPath;
+import io.stratagraph.query.plan.PlanNode.SortItems;
 import io.stratagraph.query.plan.PlanNode.TermSearch;
+import io.stratagraph.query.plan.PlanNode.Test;
+import io.stratagraph.query.plan.PlanNode.TestPath;
 import io.stratagraph.query.plan.PlanNode.Unbatch;
+import io.stratagraph.query.plan.PlanNode.Unfold;
+import io.stratagraph.query.plan.PlanNode.UpdateSack;
+import io.stratagraph.query.plan.PlanNode.Where;
 import io.stratagraph.query.plan.PlanNode.Write;
 import io.stratagraph.query.plan.Plans;
 import java.util.ArrayList;
@@ -75,12 +99,7 @@ final class WriteScheduler {
             if (isAtInput && changesInput(node)) {
                 continue;
             }
-            if (Plans.containsNode(
-                    node,
-                    nested -> changesInput(nested)
-                            || nested instanceof MergeVertex
-                            || nested instanceof MergeEdge
-                            || nested instanceof ComputedMerge)) {
+            if (Plans.containsNode(node, WriteScheduler::mayUpdateElement)) {
                 return true;
             }
             isAtInput &=
@@ -89,12 +108,16 @@ final class WriteScheduler {
         return !usage.isRoot() && usage.resultLimit() > 1;
     }
 
+    private static boolean mayUpdateElement(PlanNode node) {
+        return node instanceof Write && !(node instanceof AddVertex || node instanceof AddEdge);
+    }
+
     private static boolean changesInput(PlanNode node) {
-        return node instanceof SetProperty
-                || node instanceof AddToSet
-                || node instanceof SetProperties
-                || node instanceof DropProperties
-                || node instanceof Drop;
+        return node instanceof Write write
+                && switch (write) {
+                    case SetProperty _, AddToSet _, SetProperties _, DropProperties _, Drop _ -> true;
+                    case AddVertex _, AddEdge _, MergeVertex _, MergeEdge _, ComputedMerge _ -> false;
+                };
     }
 
     static void scheduleWrites(List<PlanNode> plan, boolean hasSingleInput) {
@@ -160,7 +183,11 @@ final class WriteScheduler {
 
     private static void addChanges(List<PlanNode> plan, Set<String> changes) {
         for (PlanNode node : plan) {
-            switch (node) {
+            if (!(node instanceof Write change)) {
+                node.children().forEach(child -> addChanges(child, changes));
+                continue;
+            }
+            switch (change) {
                 case AddVertex _ -> changes.add(VERTICES);
                 case AddEdge _ -> changes.add(EDGES);
                 case SetProperties write -> changes.addAll(write.properties().keySet());
@@ -180,7 +207,6 @@ final class WriteScheduler {
                                     ? List.of(merge.isEdge() ? EDGES : VERTICES)
                                     : List.of(merge.isEdge() ? EDGES : VERTICES, EVERYTHING));
                 case Drop _, DropProperties _ -> changes.add(EVERYTHING);
-                default -> node.children().forEach(child -> addChanges(child, changes));
             }
         }
     }
@@ -211,7 +237,30 @@ final class WriteScheduler {
                                 && changes.contains(expand.bound().key()));
             }
             case EdgeLookup _, TermSearch _ -> true;
-            default -> false;
+            // The search lists its targets, and tests its hops by its children.
+            case ShortestPath _ -> changes.contains(VERTICES);
+            // They take one traverser at a time in any case.
+            case Write _ -> false;
+            // They fill caches, which writes keep current.
+            case Load _, Unbatch _, Prefetch _ -> false;
+            // Only their children read.
+            case OrderedRead _,
+                    ChooseByEdgeOrder _,
+                    ExpandDistinct _,
+                    DropDominated _,
+                    Exists _,
+                    Where _,
+                    Combine _,
+                    UpdateSack _,
+                    MapPath _,
+                    SortItems _,
+                    Apply _,
+                    Branch _,
+                    Repeat _,
+                    Interleave _,
+                    Dedup _,
+                    Barrier _ -> false;
+            case Lookup _, Scalar _, Unfold _, Label _, Detach _, Test _, TestPath _, Range _, MergeRows _ -> false;
         };
     }
 

@@ -1,6 +1,7 @@
 package io.stratagraph.query.plan.value;
 
 import io.stratagraph.model.query.NumberSummary;
+import io.stratagraph.model.value.CanonicalValues;
 import io.stratagraph.model.value.NumberSum;
 import io.stratagraph.query.language.Reducer;
 import java.util.ArrayList;
@@ -49,9 +50,7 @@ public enum Reduction {
             return (long) list.size();
         }
         Collection<?> items = Values.getItems(value);
-        Accumulator accumulator = this == MIN || this == MAX
-                ? new ExtremumAccumulator(this == MIN ? Reducer.MIN : Reducer.MAX)
-                : createAccumulator();
+        Accumulator accumulator = createAccumulator();
         if (items instanceof BulkSet<?> bulkSet) {
             bulkSet.forEach(accumulator::addValue);
         } else if (this == COUNT) {
@@ -59,7 +58,18 @@ public enum Reduction {
         } else {
             items.forEach(item -> accumulator.addValue(item, 1));
         }
-        return items.isEmpty() && !hasIdentity() ? Values.ABSENT : accumulator.getResult();
+        if (items.isEmpty() && !hasIdentity()) {
+            return Values.ABSENT;
+        }
+        Object result = accumulator.getResult();
+        if (!(result instanceof Number) || !(this == MIN || this == MAX)) {
+            return result;
+        }
+        // A reducer keeps its left operand on a tie, so this pass changes only the type.
+        Accumulator promotion = new ExtremumAccumulator(this == MIN ? Reducer.MIN : Reducer.MAX);
+        promotion.addValue(result, 1);
+        CanonicalValues.ignoreBulk(items).forEach(item -> promotion.addValue(item, 1));
+        return promotion.getResult();
     }
 
     private static final class CountAccumulator implements Accumulator {
