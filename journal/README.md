@@ -115,6 +115,8 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [general-path-batching](decisions/general-path-batching.md) | Batching reads under TinkerPop's steps |
 | [script-parser](decisions/script-parser.md) | Parsing scripts and decoding requests |
 | [query-semantics](decisions/query-semantics.md) | Optimizations that changed results |
+| [plan-node-traits](decisions/plan-node-traits.md) | One exhaustive classification of plan nodes |
+| [empty-selections](decisions/empty-selections.md) | Empty lists of ids, and empty matches of a merge |
 | [value-semantics](decisions/value-semantics.md) | Equality, sums and conversions |
 | [path-equality](decisions/path-equality.md) | Correcting the equality of paths without replacing TinkerPop's classes |
 | [vertex-property-ids-are-strings](decisions/vertex-property-ids-are-strings.md) | Unique ids of vertex properties |
