@@ -418,6 +418,14 @@ class SplitFaultTest {
             cluster.startStorageNode(node);
         });
         cluster.runForSeconds(20);
+        // The index replicas have seen the lost writes. The first poll meets the connections from before the power
+        // loss.
+        for (int pollCount = 0; pollCount < 2; pollCount++) {
+            front.run(() -> front.view
+                    .createMajorityRecovery()
+                    .poll(new MajorityRecovery.Request(List.of(), List.of(0, 1), 0)));
+        }
+        cluster.runForSeconds(5);
         assertThat(splits.fetchSlots().getNextPartitionId()).isEqualTo(2);
         cluster.startStorageNode(survivor);
         front.setAll(VERTEX_COUNT, -2L);
