@@ -13,7 +13,7 @@ import io.stratagraph.model.ElementId;
  */
 public record IntentRecord(int indexId, ElementId vertexId, byte[] key, boolean live, long timestamp) {
     /** The most bytes that the fixed fields, tags and lengths take. */
-    private static final int OVERHEAD_BYTES = 24;
+    public static final int OVERHEAD_BYTES = 24;
 
     /** Returns an upper bound of the record's encoded size. */
     public int estimateByteCount() {

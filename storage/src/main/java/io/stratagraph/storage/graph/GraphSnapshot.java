@@ -49,7 +49,7 @@ public final class GraphSnapshot implements AutoCloseable {
                 new LabelKeys(disk, layout).scanStored(range, vertexLabels), OverlayEntries.of(overlay), range, false);
         this.scanner = new GraphScanner(layout, names, source, MAX_PAGE_ENTRIES);
         this.postingScanner = new PostingScanner(layout, names, scanner, source);
-        this.edgePostingScanner = new EdgePostingScanner(layout, scanner, edgeEpochs);
+        this.edgePostingScanner = new EdgePostingScanner(layout, names, scanner, edgeEpochs);
         this.selectionReader = new SelectionReader(scanner, layout, names, markedIds);
         this.copyReader = new CopyReader(scanner, layout, names, markedIds);
         this.auditReader = new AuditReader(this, scanner, layout, names);

@@ -80,6 +80,7 @@ public final class GraphStore implements AutoCloseable {
     private final UnitCache cache;
     private final ClaimExpiryQueue claimExpiry;
     private final WriteCosts writeCosts;
+    private final IntentSizes intentSizes;
     private final CommitLoader commitLoader;
     private final CommitPrefetcher prefetcher;
     private final CacheWarmer warmer;
@@ -124,6 +125,7 @@ public final class GraphStore implements AutoCloseable {
         adjacency = new AdjacencyReader(store, layout, names, edgeLayouts);
         batchReader = new BatchReader(loop, store, cache, layout, names, this::compileTemplate);
         writeCosts = new WriteCosts(vertices, names);
+        intentSizes = new IntentSizes(vertices);
         commitLoader = new CommitLoader(store, layout, vertices, edges, writeCosts);
         prefetcher = new CommitPrefetcher(cache, layout, edges);
         warmer = new CacheWarmer(loop, engine.getDiskReads(), disk, layout, store, cache, engine.getWarmingBudget());
@@ -145,6 +147,7 @@ public final class GraphStore implements AutoCloseable {
         }
         currentSchema = schema;
         setDerivesIntents(derivesIntents);
+        intentSizes.setSchema(schema);
         claims.setSchema(schema);
         claimSweep.setSchema(schema);
         invalidExpiryTimes.setSchema(schema);
@@ -216,6 +219,10 @@ public final class GraphStore implements AutoCloseable {
     /** Returns the labels whose edges are not all stored in the schema's edge order yet. */
     public List<String> listMigratingLabels() {
         return edgeLayouts.listMigratingLabels();
+    }
+
+    public IntentSizes getIntentSizes() {
+        return intentSizes;
     }
 
     public TextKeyCache getTextKeys() {

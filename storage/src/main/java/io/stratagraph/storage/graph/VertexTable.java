@@ -173,10 +173,17 @@ final class VertexTable {
     }
 
     private void addStoredTexts(ElementId id, List<String> keys, List<IndexedText> texts) {
-        Slice row = getNewestRow(id);
-        if (!row.isEmpty()) {
-            addTexts(VertexRow.decode(id, row, names, keys), texts);
+        VertexRecord stored = findNewestVertex(id, keys);
+        if (stored != null) {
+            addTexts(stored, texts);
         }
+    }
+
+    /** Returns the vertex with only {@code keys}, after all applied commits. */
+    @Nullable
+    VertexRecord findNewestVertex(ElementId id, List<String> keys) {
+        Slice row = getNewestRow(id);
+        return row.isEmpty() ? null : VertexRow.decode(id, row, names, keys);
     }
 
     private void addTexts(VertexRecord vertex, List<IndexedText> texts) {
@@ -256,7 +263,7 @@ final class VertexTable {
     }
 
     /** Returns the end of the run of writes to distinct keys of one vertex that begins at {@code startIndex}. */
-    private static int findEndOfWrites(List<Mutation> mutations, int startIndex, ElementId vertex) {
+    static int findEndOfWrites(List<Mutation> mutations, int startIndex, ElementId vertex) {
         Set<String> keys = new HashSet<>();
         for (int index = startIndex; ; index++) {
             Mutation.SetProperty write = findWrite(mutations, index, vertex);

@@ -4,6 +4,9 @@ import static io.stratagraph.storage.partition.StorageClient.setValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.Direction;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.ReadCondition;
@@ -17,6 +20,7 @@ import io.stratagraph.simulation.LoopConditions;
 import io.stratagraph.simulation.SimulatedNode;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -149,6 +153,35 @@ class WriteAdmissionTest {
             cluster.runForMillis(1_000);
             client.commit(share);
         }
+    }
+
+    /** An element with {@code body0} has 100 MB of index keys. {@code body1} has no index. */
+    @Test
+    void refusesSmallWritesWhoseCompositeKeysAreTooLarge() {
+        List<ElementId> indexed = Stream.generate(() -> addVertex(1)).limit(6).toList();
+        List<ElementId> unindexed =
+                Stream.generate(() -> client.addVertex(0, 0)).limit(6).toList();
+        unindexed.forEach(vertex -> client.commit(setBody(vertex, 1)));
+        client.setSchema(CompositeSchemas.createSchema(100, StorageClient.KEY, "body0"));
+        cluster.runForMillis(1_000);
+
+        assertTooLarge(indexed.stream().map(vertex -> setValue(vertex, 1)));
+        assertTooLarge(indexed.stream().map(Mutation.DropVertex::new));
+        assertTooLarge(unindexed.stream().map(vertex -> setBody(vertex, 0)));
+        Map<String, Object> edgeProperties =
+                Map.of(StorageClient.KEY, 1L, "body0", MEGABYTE.getFirst().value());
+        assertTooLarge(indexed.stream()
+                .map(vertex ->
+                        new EdgeRecord(new EdgeKey(vertex, "paid", vertex, ElementId.of(1), false), edgeProperties))
+                .map(edge -> new Mutation.AddEdge(Direction.OUT, edge)));
+        client.commit(unindexed.stream().map(vertex -> setValue(vertex, 1)).toArray(Mutation[]::new));
+    }
+
+    private void assertTooLarge(Stream<Mutation> mutations) {
+        assertThat(cluster.await(startCommit(mutations.toArray(Mutation[]::new))))
+                .isInstanceOfSatisfying(
+                        CommitResult.Aborted.class,
+                        aborted -> assertThat(aborted.message()).contains("maxIndexKeyBytes"));
     }
 
     private ElementId addVertex(int megabytes) {

@@ -8,6 +8,7 @@ import io.stratagraph.protocol.transaction.PrepareRecord;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.storage.graph.GraphStore;
+import io.stratagraph.storage.graph.IntentSizes;
 import io.stratagraph.storage.graph.LoadedKeys;
 import io.stratagraph.storage.partition.lock.AccessSet;
 import java.util.ArrayList;
@@ -22,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class PrepareLoader implements AutoCloseable {
     private static final int MAX_SLICE_MUTATION_COUNT = 256;
+
+    /** The intent records of one transaction may have this much on any heap. They take the time of a replica and space on its disk. */
+    private static final long MIN_INTENT_LIMIT_BYTES = 256 << 20;
+
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     /** Gets at most one of the two results, and none after the term has ended. */
@@ -64,6 +69,11 @@ final class PrepareLoader implements AutoCloseable {
 
     private final RowSizes loadedSizes;
 
+    /** The intent records of the elements measured so far, and those of the largest, which must stay removable and so does not count. */
+    private long intentBytes;
+
+    private long largestIntentBytes;
+
     PrepareLoader(LeaderTerm term, PrepareRecord record, Listener listener) {
         this.term = term;
         this.graph = term.state.getGraph();
@@ -92,7 +102,9 @@ final class PrepareLoader implements AutoCloseable {
     RowSizes updateApplyCost(Contents contents) {
         RowSizes sizes = new RowSizes(graph);
         sizes.addRows(contents.mutations);
-        reservation.setApplyBytes(WriteQuota.estimateHeldBytes(record) + sizes.getRewriteBytes());
+        reservation.setApplyBytes(WriteQuota.estimateHeldBytes(record)
+                + sizes.getRewriteBytes()
+                + graph.getIntentSizes().estimateRepeatedBytes(getSourceBytes(sizes)));
         return sizes;
     }
 
@@ -173,11 +185,71 @@ final class PrepareLoader implements AutoCloseable {
                     loadedSizes.mayExceedVertexLimit(record) && loadedSizes.hasUnloadedRow()
                             ? graph.loadRows(contents.mutations, WriteQuota.MAX_VERTEX_BYTES)
                             : null,
-                    () -> listener.onLoaded(contents));
+                    () -> checkIntentBytes(contents));
         } else if (listener.canWait()) {
             term.context.loop().schedule(RETRY_DELAY_NANOS, () -> runInTerm(() -> reserveApply(contents)));
         } else {
             listener.onRejected(AbortReason.OVERLOADED, "has too many bytes of writes to apply");
+        }
+    }
+
+    private long getSourceBytes(RowSizes sizes) {
+        return record.encodedMutations().length + sizes.getRewriteBytes();
+    }
+
+    private long getMaxIntentBytes() {
+        return Math.max(MIN_INTENT_LIMIT_BYTES, term.quota.getMaxHeldBytes());
+    }
+
+    private void checkIntentBytes(Contents contents) {
+        if (graph.getIntentSizes().mayExceed(contents.mutations, getSourceBytes(loadedSizes), getMaxIntentBytes())) {
+            loadIntentSlice(contents, 0);
+        } else {
+            listener.onLoaded(contents);
+        }
+    }
+
+    /** Holds the large rows of only one slice in full. */
+    private void loadIntentSlice(Contents contents, int startIndex) {
+        List<Mutation> mutations = contents.mutations;
+        int endIndex = startIndex;
+        while (endIndex < Math.min(mutations.size(), startIndex + MAX_SLICE_MUTATION_COUNT)) {
+            endIndex = IntentSizes.findElementEnd(mutations, endIndex);
+        }
+        List<Mutation> slice = mutations.subList(startIndex, endIndex);
+        LoadedKeys rows = graph.loadRows(slice, Integer.MAX_VALUE);
+        runAfterLoad(rows, () -> {
+            LoadedKeys largeRows = rows == null ? null : graph.loadLargeRows(rows);
+            runAfterLoad(largeRows, () -> {
+                measureIntents(slice);
+                if (largeRows != null) {
+                    loadedKeys.removeLast().close();
+                }
+                finishIntentSlice(contents, startIndex + slice.size());
+            });
+        });
+    }
+
+    private void measureIntents(List<Mutation> slice) {
+        for (int index = 0; index < slice.size(); ) {
+            int endIndex = IntentSizes.findElementEnd(slice, index);
+            long byteCount = graph.getIntentSizes().measureElement(slice.subList(index, endIndex));
+            intentBytes += byteCount;
+            largestIntentBytes = Math.max(largestIntentBytes, byteCount);
+            index = endIndex;
+        }
+    }
+
+    private void finishIntentSlice(Contents contents, int endIndex) {
+        if (intentBytes - largestIntentBytes > getMaxIntentBytes()) {
+            listener.onRejected(
+                    AbortReason.TOO_LARGE,
+                    "cannot add and remove index keys of more than maxIndexKeyBytes=%d in one transaction; split it. Each composite index repeats all of its components"
+                            .formatted(getMaxIntentBytes()));
+        } else if (endIndex == contents.mutations.size()) {
+            listener.onLoaded(contents);
+        } else {
+            term.context.loop().execute(WorkClass.COMMIT, () -> runInTerm(() -> loadIntentSlice(contents, endIndex)));
         }
     }
 

@@ -130,7 +130,7 @@ public final class PullService {
                 return null;
             }
             for (IntentRecord posting : pending.getPostings(
-                    term.state.getGraph(), term.state.getSchema().version())) {
+                    term.state.getGraph(), term.state.getSchema().version(), PENDING_LIMIT_MULTIPLE * MAX_BYTE_COUNT)) {
                 byteCount += posting.estimateByteCount();
                 if (byteCount > maxByteCount) {
                     return null;

@@ -90,11 +90,20 @@ public final class PendingTransaction {
         return writeCandidates;
     }
 
-    /** Returns the postings that its commit would make live. Its locks keep the labels of its vertices constant. */
-    public List<IntentRecord> getPostings(GraphStore graph, long schemaVersion) {
+    /**
+     * Returns the postings that its commit would make live, through the one with which they exceed {@code maxByteCount}, which must be
+     * constant. Its locks keep the labels of its vertices constant.
+     */
+    public List<IntentRecord> getPostings(GraphStore graph, long schemaVersion, int maxByteCount) {
         if (postingsSchemaVersion != schemaVersion) {
             postings = new ArrayList<>();
-            graph.derivePendingPostings(prepared.getMutations(), postings::add);
+            long[] byteCount = {0};
+            graph.derivePendingPostings(prepared.getMutations(), posting -> {
+                if (byteCount[0] <= maxByteCount) {
+                    postings.add(posting);
+                    byteCount[0] += posting.estimateByteCount();
+                }
+            });
             postingsSchemaVersion = schemaVersion;
         }
         return postings;

@@ -7,6 +7,7 @@ import io.stratagraph.raft.StateMachine;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.storage.graph.GraphStore;
+import io.stratagraph.storage.graph.IntentSizes;
 import io.stratagraph.storage.graph.LoadedKeys;
 import io.stratagraph.storage.graph.TextKeyCache;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -44,6 +45,9 @@ public final class EntryPreloader {
     /** Slicing first waits for a write-back, which a commit of up to this many slices is not worth. */
     private static final int MAX_UNSLICED_SLICE_COUNT = 4;
 
+    /** An entry whose composite keys may have more than this is applied in slices, and so is no part of a run. */
+    private static final int MAX_RUN_REPEATED_BYTES = 8 << 20;
+
     /** The text that the next entry, and each further one of a run, may split on the loop; see {@link TextKeyCache}. */
     private static final int MAX_NEXT_TEXT_COST = 16 << 10;
 
@@ -58,6 +62,12 @@ public final class EntryPreloader {
         long watermark;
         long encodedBytes;
         boolean hasReservedCopies;
+
+        /** See {@link IntentSizes#estimateRepeatedBytes}. It is -1 until {@code keys} are loaded. */
+        long repeatedBytes = -1;
+
+        @Nullable
+        CompletableFuture<Void> spill;
 
         /** At least the number of stored rows that {@code mutations} replace. */
         int rowCount;
@@ -91,6 +101,7 @@ public final class EntryPreloader {
         boolean isLarge() {
             return rowCount > MAX_PRELOADED_ROW_COUNT
                     || encodedBytes > LARGE_ENTRY_BYTES
+                    || repeatedBytes > MAX_RUN_REPEATED_BYTES
                     || (keys != null && keys.getFuture().isDone() && keys.hasLargeRows());
         }
     }
@@ -109,6 +120,9 @@ public final class EntryPreloader {
     private int preloadedRowCount;
 
     private long preloadedBytes;
+
+    /** The sum of the known {@code repeatedBytes}. */
+    private long preloadedRepeatedBytes;
 
     /** The commands of the first entry that is not in {@link #entriesByIndex}, while their mutations are being decoded. */
     private @Nullable CompletableFuture<List<Command>> nextCommands;
@@ -155,12 +169,21 @@ public final class EntryPreloader {
             }
             entry.keys = graph.loadForApply(entry.mutations);
         }
+        if (entry.repeatedBytes < 0
+                && (entry.keys == null || entry.keys.getFuture().isDone())) {
+            IntentSizes sizes = graph.getIntentSizes();
+            entry.repeatedBytes = sizes.estimateRepeatedBytes(1) == 0
+                    ? 0
+                    : sizes.estimateRepeatedBytes(entry.encodedBytes + measureRows(entry));
+            preloadedRepeatedBytes += entry.repeatedBytes;
+        }
         if (!hasMemory(entry, isNext, onReady)) {
             return false;
         }
         LoadedKeys keys = entry.keys;
         if (!isNext) {
             return entry.watermark == 0
+                    && preloadedRepeatedBytes <= MAX_RUN_REPEATED_BYTES
                     && (keys == null || keys.getFuture().isDone())
                     && !graph.getTextKeys().exceedsApplyCost(entry.mutations, MAX_LATER_TEXT_COST);
         }
@@ -190,6 +213,7 @@ public final class EntryPreloader {
     /** Passes the commands of the prepared entry at {@code index} to {@code applier}, and then releases what it loaded. */
     public void applyEntry(long index, Consumer<List<Command>> applier) {
         Entry entry = Objects.requireNonNull(entriesByIndex.remove(index));
+        state.getIntentLog().beginStep();
         applier.accept(entry.commands);
         for (Command command : entry.commands) {
             if (command instanceof Command.Prepare prepare) {
@@ -201,6 +225,7 @@ public final class EntryPreloader {
         graph.getTextKeys().clearKeys();
         preloadedRowCount -= entry.rowCount;
         preloadedBytes -= entry.encodedBytes;
+        preloadedRepeatedBytes -= entry.repeatedBytes;
         state.getApplyShare().endEntry(state.getDirtyBytes());
     }
 
@@ -211,12 +236,7 @@ public final class EntryPreloader {
         }
         long byteCount = entry.encodedBytes;
         if (entry.keys != null && entry.keys.hasLargeRows()) {
-            byteCount += entry.mutations.stream()
-                    .map(Mutation::findRewrittenVertex)
-                    .filter(Objects::nonNull)
-                    .distinct()
-                    .mapToLong(graph::getVertexBytes)
-                    .sum();
+            byteCount += measureRows(entry);
         }
         entry.hasReservedCopies =
                 byteCount <= LARGE_ENTRY_BYTES || state.getApplyShare().tryReserveCopies(COPIES_PER_BYTE * byteCount);
@@ -224,6 +244,15 @@ public final class EntryPreloader {
             loop.schedule(RESERVATION_RETRY_NANOS, onReady);
         }
         return entry.hasReservedCopies;
+    }
+
+    private long measureRows(Entry entry) {
+        return entry.mutations.stream()
+                .map(Mutation::findRewrittenVertex)
+                .filter(Objects::nonNull)
+                .distinct()
+                .mapToLong(graph::getVertexBytes)
+                .sum();
     }
 
     private boolean hasMemory(Entry entry, boolean isNext, Runnable onReady) {
@@ -246,16 +275,22 @@ public final class EntryPreloader {
 
     /** Returns true once at most a slice is left of the first commit of {@code entry}. A leader puts no large commit second. */
     private boolean applyLeadingSlice(Entry entry, Runnable onReady) {
-        int sliceSize = loop.getSliceWorkUnits();
-        SlicedCommit commit = entry.mutations.size() > MAX_UNSLICED_SLICE_COUNT * sliceSize
+        if (!isDone(entry.spill, onReady)) {
+            return false;
+        }
+        int maxSize = loop.getSliceWorkUnits();
+        boolean hasLargeKeys = entry.repeatedBytes > MAX_RUN_REPEATED_BYTES;
+        SlicedCommit commit = hasLargeKeys || entry.mutations.size() > MAX_UNSLICED_SLICE_COUNT * maxSize
                 ? state.findCommit(entry.commands.getFirst())
                 : null;
-        if (commit == null || commit.getRemainingCount() <= sliceSize) {
+        int sliceSize = commit == null ? 0 : commit.chooseSliceSize(hasLargeKeys ? 1 : maxSize, maxSize);
+        if (commit == null || sliceSize == 0) {
             return true;
         }
         if (state.hasPartialCommit()
                 || (writer.getWrittenIndex() == state.getAppliedIndex() && !writer.isCapturePending())) {
             state.applySlice(commit, sliceSize);
+            entry.spill = commit.needsSpill() ? writer.spillIntents() : null;
             loop.execute(WorkClass.APPLY, onReady);
         } else {
             // A partial commit is never written, so a Raft snapshot that is opened meanwhile needs this state in the

@@ -7,12 +7,11 @@ import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.graph.IntentRecord;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Intent records in memory. Consecutive ones that differ only in their key share the other fields, so the words of a text take
- * about as much as the text, however long its vertex id is. Any thread may read them after the last addition.
+ * about as much as the text, however long its vertex id is. Any thread may read them.
  */
 final class PackedIntents {
     private static final Codec<IntentRecord> RECORD_CODEC = Codecs.forType(IntentRecord.class);
@@ -20,24 +19,20 @@ final class PackedIntents {
     private final ByteWriter bytes;
     private @Nullable IntentRecord lastRecord;
 
-    PackedIntents() {
-        this(new ByteWriter());
-    }
-
     private PackedIntents(ByteWriter bytes) {
         this.bytes = bytes;
     }
 
     /** Returns {@code records} without spare capacity. */
     static PackedIntents packRecords(List<IntentRecord> records) {
-        PackedIntents packed = new PackedIntents();
+        PackedIntents packed = new PackedIntents(new ByteWriter());
         records.forEach(packed::addRecord);
         ByteWriter trimmed = new ByteWriter(packed.getByteCount());
         trimmed.writeRaw(packed.bytes.getBuffer(), 0, packed.getByteCount());
         return new PackedIntents(trimmed);
     }
 
-    void addRecord(IntentRecord record) {
+    private void addRecord(IntentRecord record) {
         boolean sharesFields = lastRecord != null
                 && lastRecord.indexId() == record.indexId()
                 && lastRecord.live() == record.live()
@@ -52,20 +47,16 @@ final class PackedIntents {
         lastRecord = record;
     }
 
-    void forEachRecord(Consumer<IntentRecord> action) {
+    List<IntentRecord> listRecords() {
+        List<IntentRecord> records = new ArrayList<>();
         IntentRecord record = null;
         for (ByteReader reader = new ByteReader(bytes.getBuffer(), 0, bytes.getSize()); reader.hasRemaining(); ) {
             record = reader.readBoolean() && record != null
                     ? new IntentRecord(
                             record.indexId(), record.vertexId(), reader.readBytes(), record.live(), record.timestamp())
                     : RECORD_CODEC.decode(reader);
-            action.accept(record);
+            records.add(record);
         }
-    }
-
-    List<IntentRecord> listRecords() {
-        List<IntentRecord> records = new ArrayList<>();
-        forEachRecord(records::add);
         return records;
     }
 

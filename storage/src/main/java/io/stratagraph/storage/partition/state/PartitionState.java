@@ -167,14 +167,16 @@ public final class PartitionState implements AutoCloseable {
         }
         if (command instanceof Command.Resolve resolve && resolve.commitTimestamp() != ResolveRequest.ABORTED) {
             PreparedTransaction transaction = prepared.find(resolve.transactionId());
-            return transaction == null ? null : new SlicedCommit(graph, transaction, resolve.commitTimestamp());
+            return transaction == null
+                    ? null
+                    : new SlicedCommit(graph, intentLog, transaction, resolve.commitTimestamp());
         }
         return command instanceof Command.Prepare(PreparedTransaction transaction)
                         && transaction.getRecord().hasSingleParticipant()
                         && transaction.getRecord().schemaVersion() == schema.version()
                         && !split.isFrozen()
                         && mayGetRecord(transaction.getRecord().key())
-                ? new SlicedCommit(graph, transaction, transaction.getMinCommitTimestamp())
+                ? new SlicedCommit(graph, intentLog, transaction, transaction.getMinCommitTimestamp())
                 : null;
     }
 
@@ -309,7 +311,7 @@ public final class PartitionState implements AutoCloseable {
         if (partialCommit == null) {
             graph.apply(version, transaction.getMutations(), intentSink);
         } else {
-            partialCommit.applyRemainder(version, intentSink);
+            partialCommit.applyRemainder(version);
             endPartialCommit();
         }
         if (feedLog.isOn() && record.getMutationCount() > 0) {

@@ -6,6 +6,7 @@ import io.stratagraph.storage.graph.GraphEngine;
 import io.stratagraph.storage.partition.state.LogSegments.Segment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Records of a partition, at dense positions from 1 that are the same on every replica.
  *
  * <p>The state store holds them as {@link LogSegments segments}. Those that are not completely written, and a few before
- * them, are also in memory, so a reader that keeps up causes no read.
+ * them, are also in memory, so a reader that keeps up causes no read. Too many unwritten ones are {@linkplain #captureSpill spilled}.
  */
 public class SequencedLog<T> {
     public static final int CHUNK_SIZE = LogSegments.CHUNK_SIZE;
@@ -28,8 +29,11 @@ public class SequencedLog<T> {
     private static final int MAX_CACHED_SEGMENT_COUNT = 4;
     private static final int MAX_CACHED_BYTES = 1 << 20;
 
-    /** The records after position {@code start}, through {@code end}. */
-    private record EncodedSegment<T>(long start, long end, RecordFormat.Packed<T> records) {}
+    /** The records after position {@code start}, through {@code end}. Those of a spilled segment are read from the store. */
+    private record EncodedSegment<T>(long start, long end, RecordFormat.Packed<T> records, boolean isSpilled) {}
+
+    /** {@code write} may run on another thread, and {@code onWritten} follows it. The log must not change in between. */
+    record Spill(Runnable write, Runnable onWritten) {}
 
     private final RecordFormat<T> format;
     private final LogSegments<T> stored;
@@ -62,6 +66,9 @@ public class SequencedLog<T> {
     /** No chunk above this number has several segments. */
     private long lastSplitChunk;
 
+    /** The end that readers see while the records of one commit are being appended, or {@link Long#MAX_VALUE}. */
+    private long heldEnd = Long.MAX_VALUE;
+
     /** The stored segment within which the last read ended, if any, so that the next read does not decode it again. */
     private @Nullable Segment<T> openSegment;
 
@@ -79,9 +86,22 @@ public class SequencedLog<T> {
         stored.deleteAfter(end);
     }
 
-    /** Returns the position of the last record, or 0. */
+    /** Returns the position of the last visible record, or 0. */
     public long getEnd() {
+        return Math.min(heldEnd, getAppendedEnd());
+    }
+
+    long getAppendedEnd() {
         return partialSegment.getEnd();
+    }
+
+    /** Hides the records that are appended until {@link #releaseEnd}. No changes may be captured meanwhile. */
+    void holdEnd() {
+        heldEnd = getEnd();
+    }
+
+    void releaseEnd() {
+        heldEnd = Long.MAX_VALUE;
     }
 
     public long getTrimmedPosition() {
@@ -93,22 +113,22 @@ public class SequencedLog<T> {
     }
 
     void append(T record) {
-        if (partialSegment.records().isEmpty() && getEnd() % CHUNK_SIZE != 0) {
-            lastSplitChunk = getEnd() / CHUNK_SIZE;
+        if (partialSegment.records().isEmpty() && getAppendedEnd() % CHUNK_SIZE != 0) {
+            lastSplitChunk = getAppendedEnd() / CHUNK_SIZE;
         }
         partialSegment.records().add(record);
         partialBytes += format.estimateByteCount(record);
-        if (getEnd() % CHUNK_SIZE == 0 || partialBytes >= FULL_SEGMENT_BYTES) {
+        if (getAppendedEnd() % CHUNK_SIZE == 0 || partialBytes >= FULL_SEGMENT_BYTES) {
             fullSegments.add(encodePartialSegment());
             uncapturedBytes += fullSegments.getLast().records.byteCount();
             lastFullRecords = partialSegment.records();
-            partialSegment = new Segment<>(getEnd(), new ArrayList<>());
+            partialSegment = new Segment<>(getAppendedEnd(), new ArrayList<>());
             partialBytes = 0;
         }
     }
 
     void trim(long position) {
-        trimmedPosition = Math.clamp(position, trimmedPosition, getEnd());
+        trimmedPosition = Math.clamp(position, trimmedPosition, getAppendedEnd());
     }
 
     /** Returns whether {@link #readAfter} accepts {@code position}. */
@@ -169,7 +189,10 @@ public class SequencedLog<T> {
 
     private void copyFromMemory(long position, long maxByteCount, List<T> target) {
         long remainingBytes = maxByteCount;
-        for (int index = countSegmentsThrough(position); index < fullSegments.size() && remainingBytes > 0; index++) {
+        long maxSize = target.size() + Math.max(0, getEnd() - position);
+        for (int index = countSegmentsThrough(position);
+                index < fullSegments.size() && remainingBytes > 0 && target.size() < maxSize;
+                index++) {
             EncodedSegment<T> encoded = fullSegments.get(index);
             List<T> records = index == fullSegments.size() - 1
                     ? lastFullRecords
@@ -178,6 +201,9 @@ public class SequencedLog<T> {
                     stored.copyRecords(new Segment<>(encoded.start, records), position, remainingBytes, target);
         }
         stored.copyRecords(partialSegment, position, remainingBytes, target);
+        if (target.size() > maxSize) {
+            target.subList((int) maxSize, target.size()).clear();
+        }
     }
 
     /** Returns the number of {@link #fullSegments} that end at or before {@code position}. */
@@ -191,7 +217,42 @@ public class SequencedLog<T> {
 
     private EncodedSegment<T> encodePartialSegment() {
         return new EncodedSegment<>(
-                partialSegment.start(), getEnd(), format.packer().apply(List.copyOf(partialSegment.records())));
+                partialSegment.start(),
+                getAppendedEnd(),
+                format.packer().apply(List.copyOf(partialSegment.records())),
+                false);
+    }
+
+    /**
+     * Captures the full segments that no write-back has touched, to write them ahead of the header that publishes them. A restart before
+     * that deletes them, like those of an interrupted write-back.
+     */
+    Spill captureSpill() {
+        int firstIndex = fullSegments.size();
+        while (firstIndex > 0
+                && fullSegments.get(firstIndex - 1).start >= capturedEnd
+                && !fullSegments.get(firstIndex - 1).isSpilled) {
+            firstIndex--;
+        }
+        List<EncodedSegment<T>> spilled = List.copyOf(fullSegments.subList(firstIndex, fullSegments.size()));
+        return new Spill(() -> writeSegments(spilled, 0, new WriteBatch(), 0), () -> {
+            // A write-back may have evicted earlier segments.
+            fullSegments
+                    .subList(fullSegments.size() - spilled.size(), fullSegments.size())
+                    .replaceAll(this::releaseRecords);
+        });
+    }
+
+    private EncodedSegment<T> releaseRecords(EncodedSegment<T> segment) {
+        uncapturedBytes -= segment.records.byteCount();
+        long start = segment.start;
+        return new EncodedSegment<>(
+                start,
+                segment.end,
+                new RecordFormat.Packed<>(
+                        0,
+                        () -> Objects.requireNonNull(stored.findSegment(start)).records()),
+                true);
     }
 
     /**
@@ -205,13 +266,14 @@ public class SequencedLog<T> {
         boolean mayBeSplit = firstDeletedChunk <= lastSplitChunk;
         int unchangedCount = countSegmentsThrough(Math.max(capturedEnd, firstKeptChunk * CHUNK_SIZE));
         List<EncodedSegment<T>> changed = new ArrayList<>(fullSegments.subList(unchangedCount, fullSegments.size()));
-        if (capturedEnd < getEnd() && !partialSegment.records().isEmpty()) {
+        if (capturedEnd < getAppendedEnd() && !partialSegment.records().isEmpty()) {
             changed.add(encodePartialSegment());
         }
         long erasedEnd = trimmedPosition;
+        changed.removeIf(segment -> segment.isSpilled && segment.start >= erasedEnd);
         boolean wasTrimmed = trimmedPosition > capturedTrimmedPosition;
         capturedTrimmedPosition = trimmedPosition;
-        capturedEnd = getEnd();
+        capturedEnd = getAppendedEnd();
         capturedBytes = uncapturedBytes;
         uncapturedBytes = 0;
         return batch -> {
@@ -219,22 +281,26 @@ public class SequencedLog<T> {
             if (wasTrimmed) {
                 stored.eraseRecords(erasedEnd, batch);
             }
-            long maxByteCount = batch.getByteCount() + MAX_BATCH_BYTES;
-            WriteBatch overflow = new WriteBatch();
-            for (EncodedSegment<T> segment : changed) {
-                stored.putSegment(
-                        new Segment<>(segment.start, segment.records.unpacker().get()),
-                        erasedEnd,
-                        batch.getByteCount() < maxByteCount ? batch : overflow);
-                if (overflow.getByteCount() >= MAX_BATCH_BYTES) {
-                    stored.store().write(overflow);
-                    overflow = new WriteBatch();
-                }
-            }
-            if (!overflow.isEmpty()) {
-                stored.store().write(overflow);
-            }
+            writeSegments(changed, erasedEnd, batch, batch.getByteCount() + MAX_BATCH_BYTES);
         };
+    }
+
+    /** Adds {@code segments} to {@code batch} until that has {@code maxByteCount}, and writes the others to the store. */
+    private void writeSegments(List<EncodedSegment<T>> segments, long erasedEnd, WriteBatch batch, long maxByteCount) {
+        WriteBatch overflow = new WriteBatch();
+        for (EncodedSegment<T> segment : segments) {
+            stored.putSegment(
+                    new Segment<>(segment.start, segment.records.unpacker().get()),
+                    erasedEnd,
+                    batch.getByteCount() < maxByteCount ? batch : overflow);
+            if (overflow.getByteCount() >= MAX_BATCH_BYTES) {
+                stored.store().write(overflow);
+                overflow = new WriteBatch();
+            }
+        }
+        if (!overflow.isEmpty()) {
+            stored.store().write(overflow);
+        }
     }
 
     /** Evicts all but the last few of the full segments, now that the captured changes are written. */
@@ -245,7 +311,7 @@ public class SequencedLog<T> {
         long cachedBytes = 0;
         while (evictedCount > Math.max(0, writtenCount - MAX_CACHED_SEGMENT_COUNT)) {
             cachedBytes += fullSegments.get(evictedCount - 1).records.byteCount();
-            if (cachedBytes > MAX_CACHED_BYTES) {
+            if (cachedBytes > MAX_CACHED_BYTES || fullSegments.get(evictedCount - 1).isSpilled) {
                 break;
             }
             evictedCount--;

@@ -103,6 +103,32 @@ public final class StateWriter {
         return throttledWrite;
     }
 
+    /** Spills the intent records of the partial commit in the background. After {@link #stop}, the result never completes. */
+    CompletableFuture<Void> spillIntents() {
+        CompletableFuture<Void> spilled = new CompletableFuture<>();
+        if (isStopped) {
+            return spilled;
+        }
+        SequencedLog.Spill spill = state.getIntentLog().captureSpill();
+        currentWrite
+                .thenCompose(_ -> context.loop().runInBackground(() -> {
+                    spill.write().run();
+                    return spill;
+                }))
+                .thenRun(() -> {
+                    spill.onWritten().run();
+                    spilled.complete(null);
+                })
+                .exceptionally(this::failNode);
+        currentWrite = spilled;
+        return spilled;
+    }
+
+    private @Nullable Void failNode(Throwable error) {
+        context.runtime().failNode("Cannot write the state of partition=" + state.getPartition(), error);
+        return null;
+    }
+
     /** Starts no more batches, and completes when none is in flight. */
     public CompletableFuture<Void> stop() {
         isStopped = true;
@@ -150,9 +176,6 @@ public final class StateWriter {
                         markChanged();
                     }
                 })
-                .exceptionally(error -> {
-                    context.runtime().failNode("Cannot write the state of partition=" + state.getPartition(), error);
-                    return null;
-                });
+                .exceptionally(this::failNode);
     }
 }

@@ -14,6 +14,7 @@ import io.stratagraph.storage.partition.state.PartitionKeys.Section;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,17 +49,56 @@ class IntentLogTest {
                         .noneMatch(record -> record.timestamp() > 0 && record.timestamp() <= log.getTrimmedPosition());
                 log = random.nextInt(8) == 0 ? openLog(log.getTrimmedPosition(), log.getEnd()) : log;
             }
-            long position = random.nextLong(log.getTrimmedPosition(), log.getEnd() + 1);
-            assertThat(readToEnd(position, 1 + random.nextInt(200_000)))
-                    .isEqualTo(LongStream.rangeClosed(position + 1, log.getEnd())
-                            .boxed()
-                            .toList());
+            assertServesRandomPosition(random);
         }
 
         appendRecords(IntentLog.CHUNK_SIZE - (int) (log.getEnd() % IntentLog.CHUNK_SIZE), SMALL_KEY);
         log.trim(log.getEnd());
         writeChanges();
         assertThat(listStoredValues()).isEmpty();
+    }
+
+    /** A write-back may be in flight during a spill, and a restart may precede the header that would publish the spilled records. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void servesEveryVisiblePositionThroughSpills(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        for (int step = 0; step < 150; step++) {
+            long storedEnd = log.getEnd();
+            long storedTrimmedPosition = log.getTrimmedPosition();
+            Consumer<WriteBatch> writeInFlight = log.captureChanges();
+            log.holdEnd();
+            for (int count = random.nextInt(3); count >= 0; count--) {
+                boolean isLarge = random.nextBoolean();
+                appendRecords(random.nextInt(isLarge ? 12 : 400), isLarge ? LARGE_KEY : SMALL_KEY);
+                SequencedLog.Spill spill = log.captureSpill();
+                spill.write().run();
+                spill.onWritten().run();
+            }
+            assertThat(log.getEnd()).isEqualTo(storedEnd);
+            assertServesRandomPosition(random);
+            WriteBatch batch = new WriteBatch();
+            writeInFlight.accept(batch);
+            store.write(batch);
+            log.markWritten();
+            log.releaseEnd();
+            assertThat(log.getUnwrittenBytes()).isLessThan(200_000);
+
+            if (random.nextInt(6) == 0) {
+                log = openLog(storedTrimmedPosition, storedEnd);
+            } else if (random.nextInt(3) == 0) {
+                log.trim(log.getEnd() - random.nextInt(300));
+            }
+            assertServesRandomPosition(random);
+        }
+    }
+
+    private void assertServesRandomPosition(SplittableRandom random) {
+        long position = random.nextLong(log.getTrimmedPosition(), log.getEnd() + 1);
+        assertThat(readToEnd(position, 1 + random.nextInt(200_000)))
+                .isEqualTo(LongStream.rangeClosed(position + 1, log.getEnd())
+                        .boxed()
+                        .toList());
     }
 
     @Test
@@ -101,7 +141,7 @@ class IntentLogTest {
     /** The timestamp of each record is its position. */
     private void appendRecords(int count, byte[] key) {
         for (int index = 0; index < count; index++) {
-            log.append(new IntentRecord(0, ElementId.of(1), key, true, log.getEnd() + 1));
+            log.append(new IntentRecord(0, ElementId.of(1), key, true, log.getAppendedEnd() + 1));
         }
     }
 
