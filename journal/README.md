@@ -153,6 +153,7 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [front-server-costs](decisions/front-server-costs.md) | The CPU of the Gremlin port |
 | [front-admission](decisions/front-admission.md) | Deadlines, memory, admission, draining and warm-up |
 | [fallback-memory](decisions/fallback-memory.md) | Counting the memory of the fallback, and what `bench stress` found |
+| [bounded-intent-records](decisions/bounded-intent-records.md) | Applying an entry with any amount of index keys |
 | [heap-budgets](decisions/heap-budgets.md) | Scans of long histories, and dividing a small heap |
 | [isolation](decisions/isolation.md) | Why heavy work raised the p99 of payments, and pacing it |
 | [saturation](decisions/saturation.md) | Pacing and shedding on saturated lanes, and a slow leader |
