@@ -110,6 +110,11 @@ public final class ArchiveFollower {
         if (!end.precedesVersion(pages.getEnd().version())) {
             return end;
         }
+        if (pages.getEnd().epoch() != end.cursor().epoch()) {
+            // Another follower may have archived writes that the cluster has since lost. The cluster then refuses that
+            // cursor.
+            ArchivePage _ = pageReader.apply(archive.findEnd().cursor());
+        }
         Segment segment = buildSegment(end, pages);
         archive.appendSegment(segment);
         return archive.getStart().advanceBy(segment);

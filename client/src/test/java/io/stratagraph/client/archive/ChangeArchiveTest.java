@@ -1,6 +1,7 @@
 package io.stratagraph.client.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.client.backup.BackupDirectory;
@@ -8,6 +9,7 @@ import io.stratagraph.client.backup.BackupManifest;
 import io.stratagraph.client.backup.FeedStart;
 import io.stratagraph.client.files.LocalLocation;
 import io.stratagraph.client.snapshot.Checksums;
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.Version;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.SchemaSpec;
@@ -86,6 +88,23 @@ class ChangeArchiveTest {
         });
 
         assertThatThrownBy(follower::followForever).hasCause(error);
+    }
+
+    @Test
+    void refusesToContinueAnArchiveWhoseEndTheClusterHasLost() throws IOException {
+        FeedCursor laterEnd = new FeedCursor(2, new Version(30, Long.MAX_VALUE));
+        ArchiveFollower current = createFollower(_ -> EMPTY_PAGE);
+        ArchiveFollower lagging = createFollower(cursor -> {
+            if (cursor.equals(END)) {
+                throw StratagraphException.invalidRequest("The cursor is invalid");
+            }
+            assertThatCode(current::followUntilCurrent).doesNotThrowAnyException();
+            return new ArchivePage(
+                    new FeedMerger.Page(List.of(), laterEnd, laterEnd), 3_000, 1, Json.toBytes(LATER_SCHEMA));
+        });
+
+        assertThatThrownBy(lagging::followUntilCurrent).hasMessageContaining("is invalid");
+        assertThat(ChangeArchive.open(backup).findEnd().cursor()).isEqualTo(END);
     }
 
     private ArchiveFollower createFollower(Function<FeedCursor, ArchivePage> pageReader) throws IOException {

@@ -135,12 +135,8 @@ public final class BackupOperations {
                 .readPage(cursor, pageBytes, context.getDeadlineNanos())
                 .thenCompose(changes -> {
                     Schema schema = view.getMap().schema();
-                    long timestamp = changes.current().version().commitTimestamp();
-                    ArchivePage page = new ArchivePage(
-                            changes,
-                            startMillis,
-                            schema.version(),
-                            Json.toBytes(getReadySchema(schema, timestamp).withFeed(null)));
+                    ArchivePage page =
+                            new ArchivePage(changes, startMillis, schema.version(), encodeArchivedSchema(schema));
                     return runtime.getLoop().runInBackground(() -> ArchivePage.BODY_CODEC.toBytes(page));
                 });
     }
@@ -159,7 +155,11 @@ public final class BackupOperations {
                                         : ArchiveHistory.EMPTY)));
     }
 
-    /** An index that a schema has as ready had been checked against the data before that schema was stored. */
+    /** An index that {@code schema} has as ready was checked against the data before that schema was stored. */
+    private static byte[] encodeArchivedSchema(Schema schema) {
+        return Json.toBytes(getReadySchema(schema, IndexDefinition.DROPPING).withFeed(null));
+    }
+
     private static ArchiveHistory convertHistory(CommitHistory history, long presentTimestamp) {
         return new ArchiveHistory(
                 new CommitHistory(history.anchors(), List.of()),
@@ -167,8 +167,7 @@ public final class BackupOperations {
                         .map(entry -> new ArchiveHistory.SchemaChange(
                                 entry.timestamp(),
                                 history.getEpochMillis(entry.timestamp(), Long.MAX_VALUE),
-                                Json.toBytes(getReadySchema(entry.schema(), presentTimestamp)
-                                        .withFeed(null)),
+                                encodeArchivedSchema(entry.schema()),
                                 entry.followsPrevious()))
                         .toList(),
                 presentTimestamp);

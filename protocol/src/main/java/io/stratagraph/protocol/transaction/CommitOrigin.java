@@ -16,7 +16,7 @@ import java.util.Set;
  * schema with a feed.
  *
  * @param userName empty for the cluster's own writes, and on a front server without users
- * @param epochMillis the coordinator's wall clock when it began the commit
+ * @param epochMillis the coordinator's wall clock when it began the commit. It dates only a commit that the commit history lacks
  * @param labels has each vertex that a mutation {@linkplain Mutation#findRewrittenVertex rewrites}
  */
 public record CommitOrigin(String userName, long epochMillis, Map<ElementId, String> labels) {
