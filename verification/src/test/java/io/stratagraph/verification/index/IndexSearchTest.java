@@ -123,16 +123,24 @@ class IndexSearchTest {
         front.applySchema(Front.STRING_INDEX);
         List<Front> fronts = List.of(front, cluster.addFront(false));
         List<SimulatedNode> replicas = cluster.indexNodes.subList(0, 2);
-        long previousPullCount = countPulls(replicas);
-
-        for (int index = 0; index < 2_000; index++) {
-            fronts.get(index % 2).startFind("absent");
-            cluster.simulation.runFor(Duration.ofNanos(250_000));
+        // Until the lag of the stable timestamp has settled, it stays in single time slices, each of which prefers one
+        // replica.
+        for (int round = 0; round < 3; round++) {
+            startSearches(fronts);
         }
+        long previousPullCount = countPulls(replicas);
+        List<Long> previousSearchCounts = replicas.stream()
+                .map(replica -> cluster.getCount(replica, "searches"))
+                .toList();
+
+        startSearches(fronts);
 
         // In 500 ms, a replica that served without a break would pull its two partitions every 3 ms.
         assertThat(countPulls(replicas) - previousPullCount).isLessThan(450);
-        assertThat(replicas).allMatch(replica -> cluster.getCount(replica, "searches") > 800);
+        assertThat(replicas)
+                .allMatch(replica ->
+                        cluster.getCount(replica, "searches") - previousSearchCounts.get(replicas.indexOf(replica))
+                                > 800);
     }
 
     private long countPulls(List<SimulatedNode> replicas) {
@@ -241,5 +249,12 @@ class IndexSearchTest {
 
     private static Object getValue(VertexRecord vertex) {
         return vertex.getValues(KEY).getFirst().value();
+    }
+
+    private void startSearches(List<Front> fronts) {
+        for (int index = 0; index < 2_000; index++) {
+            fronts.get(index % 2).startFind("absent");
+            cluster.simulation.runFor(Duration.ofNanos(250_000));
+        }
     }
 }
