@@ -21,7 +21,7 @@ final class GraphCommand {
     @Command(
             name = "verify",
             description =
-                    "Compare the replicas of every partition, both halves of every edge, and every unique value and edge id with its claim. Exits with 1 on a difference, or if it could not compare every replica.")
+                    "Compare the replicas of every partition, both halves of every edge, every unique value and edge id with its claim, and the counts per label with the elements. Exits with 1 on a difference, or if it could not compare every replica.")
     int verifyGraph(
             @Mixin EndpointOptions endpoint,
             @Mixin OutputOptions output,

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The result of an audit.
  *
- * @param differenceCounts has every kind
+ * @param differenceCounts has every kind, but {@link Difference.Kind#WRONG_LABEL_COUNT} only if it occurred
  * @param examples the first {@link #MAX_EXAMPLE_COUNT} differences
  * @param replicas null if they were not compared. If they differ, nothing else was checked
  */

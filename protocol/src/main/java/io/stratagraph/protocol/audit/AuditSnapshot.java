@@ -92,11 +92,28 @@ final class AuditSnapshot {
 
     /** Runs {@code scans} on every partition. A scan reads its next page once the visit of the last has completed. */
     CompletableFuture<?> scanPartitions(List<Read> scans, BiFunction<Read, Records, CompletableFuture<Void>> visitor) {
-        return visitPartitions(partition -> {
-            String nodeName = pinned.getPreferredHolder(partition.id());
-            return scanReplica(partition.id(), nodeName, scans, visitor)
-                    .exceptionallyCompose(error -> PinnedSnapshot.convertFailure(nodeName, error));
-        });
+        return visitPartitions(partition ->
+                scanReplicaOrFail(partition.id(), pinned.getPreferredHolder(partition.id()), scans, visitor));
+    }
+
+    /** Like {@link #scanReplica}, and converts a failed call to an error for the operator. */
+    CompletableFuture<Void> scanReplicaOrFail(
+            int partition,
+            String nodeName,
+            List<Read> scans,
+            BiFunction<Read, Records, CompletableFuture<Void>> visitor) {
+        return scanReplica(partition, nodeName, scans, visitor)
+                .exceptionallyCompose(error -> PinnedSnapshot.convertFailure(nodeName, error));
+    }
+
+    /** See {@link GraphAuditMethods#RECOUNT_LABELS}. */
+    CompletableFuture<Boolean> recountLabels(int partition, String nodeName) {
+        return rpc.call(
+                        view.getRouter().getAddress(nodeName),
+                        GraphAuditMethods.RECOUNT_LABELS,
+                        partition,
+                        MAX_READ_TIMEOUT_NANOS)
+                .exceptionallyCompose(error -> PinnedSnapshot.convertFailure(nodeName, error));
     }
 
     /** Visits {@link #CONCURRENT_SCAN_COUNT} partitions at a time. */

@@ -2,7 +2,7 @@ package io.stratagraph.protocol.audit;
 
 import io.stratagraph.model.graph.EdgeKey;
 
-/** One disagreement between partitions. {@code description} names elements and indexes, and never a property value. */
+/** One disagreement between stored records. {@code description} names elements and indexes, and never a property value. */
 public record Difference(Kind kind, String description) {
     /** What is wrong, and what a repair does about it. */
     public enum Kind {
@@ -19,7 +19,10 @@ public record Difference(Kind kind, String description) {
         HOLDER_WITHOUT_CLAIM,
 
         /** An element has what another holder has claimed. A vertex loses that value, and an edge is removed. */
-        SECOND_HOLDER
+        SECOND_HOLDER,
+
+        /** A replica's counts per label, or its keys that find vertices by label, disagree with its elements. It derives them again. */
+        WRONG_LABEL_COUNT
     }
 
     static String describeEdge(EdgeKey edge) {

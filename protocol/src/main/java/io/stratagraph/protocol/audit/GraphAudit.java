@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 /**
  * One pass over the whole graph that checks the {@link EdgeInvariant} and then the {@link ClaimInvariant}. An operator's
  * audit begins with a {@link ReplicaComparison}, and ends there if replicas differ: a repair that followed a damaged replica would
- * remove intact data.
+ * remove intact data. It ends with a {@link LabelCheck}.
  *
  * <p>It scans one pinned snapshot page by page and looks up the records' counterparts in the same snapshot, so its
  * memory does not grow with the graph. It then reads each batch of violations again at a new snapshot, and repairs them
@@ -66,6 +66,8 @@ public final class GraphAudit {
         for (Difference.Kind kind : Difference.Kind.values()) {
             differenceCounts.put(kind, 0L);
         }
+        // The command of release 0.4.0 can then read the report of an intact graph.
+        differenceCounts.remove(Difference.Kind.WRONG_LABEL_COUNT);
     }
 
     /** Reports the differences and changes nothing. */
@@ -175,8 +177,22 @@ public final class GraphAudit {
         return new Pass<>(new EdgeInvariant(partitionAgeOrder))
                 .run()
                 .thenCompose(halfCount -> checkClaims()
-                        .thenApply(claimCount ->
-                                new AuditReport(halfCount, claimCount, differenceCounts, examples, replicas)));
+                        .thenCompose(claimCount -> checkLabels(replicas)
+                                .thenApply(_ ->
+                                        new AuditReport(halfCount, claimCount, differenceCounts, examples, replicas))));
+    }
+
+    /** A recovery omits it, since a replica loses its counts only together with the writes that changed them. */
+    private CompletableFuture<?> checkLabels(@Nullable ReplicaReport replicas) {
+        if (replicas == null || !view.getMap().featureVersion().hasLabelAudit()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return runWithNewSnapshot(snapshot -> LabelCheck.findViolations(snapshot, replicas.skippedNodes())
+                .thenCompose(violations -> Futures.collectAll(violations.stream()
+                                .filter(_ -> commitsRepairs)
+                                .map(violation -> snapshot.recountLabels(violation.partition(), violation.nodeName()))
+                                .toList())
+                        .thenRun(() -> violations.forEach(violation -> recordDifference(violation.toDifference())))));
     }
 
     /** A value that a second holder loses may have a claim in another index of its property, so the pass repeats. */

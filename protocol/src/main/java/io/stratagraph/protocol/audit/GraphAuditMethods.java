@@ -31,6 +31,15 @@ public final class GraphAuditMethods {
             .withWorkClass(WorkClass.COMMIT)
             .withPartition(DiscardRequest::partition);
 
+    /**
+     * Makes a replica discard its counts per label and its label keys, and derive them again in the background. Responds once the discarding
+     * is durable. Reads scan meanwhile, so a late or repeated call changes no result. From feature version 5.
+     */
+    public static final RpcMethod<Integer, Boolean> RECOUNT_LABELS = RpcMethod.of(
+                    150, "audit.recountLabels", Integer.class, Boolean.class)
+            .withWorkClass(WorkClass.BACKGROUND)
+            .withPartition(partition -> partition);
+
     public static final int BUCKET_COUNT = 1 << 16;
 
     private GraphAuditMethods() {}
@@ -77,6 +86,19 @@ public final class GraphAuditMethods {
 
     /** Returns those of {@code edges} whose {@code half} is absent, has other properties, or has no vertex. */
     public record FindUnmatchedEdges(Direction half, List<EdgeRecord> edges) implements Read {}
+
+    /**
+     * Returns one fingerprint per {@link LabelBalance}, whose sum over all pages is 0 if the replica stores that correctly. From feature
+     * version 5.
+     */
+    public record ScanLabelBalances() implements Read {}
+
+    /** What a replica derives from the labels of its elements. */
+    public enum LabelBalance {
+        VERTEX_COUNTS,
+        EDGE_COUNTS,
+        LABEL_KEYS
+    }
 
     /** A stored claim. */
     public record Claim(ClaimKey key, byte[] value) {}

@@ -16,6 +16,7 @@ import io.stratagraph.protocol.audit.GraphAuditMethods.Claim;
 import io.stratagraph.protocol.audit.GraphAuditMethods.Records;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.storage.ReadResult;
+import io.stratagraph.runtime.KeyValueReader;
 import io.stratagraph.runtime.cache.Slice;
 import io.stratagraph.storage.format.EdgeFormat;
 import io.stratagraph.storage.format.KeyLayout;
@@ -48,8 +49,11 @@ final class AuditReader {
     private final KeyLayout layout;
     private final NameDictionary names;
     private final EdgeFormat format;
+    private final LabelAuditReader labels;
 
-    AuditReader(GraphSnapshot snapshot, GraphScanner scanner, KeyLayout layout, NameDictionary names) {
+    AuditReader(
+            GraphSnapshot snapshot, KeyValueReader disk, GraphScanner scanner, KeyLayout layout, NameDictionary names) {
+        this.labels = new LabelAuditReader(disk, layout, names);
         this.snapshot = snapshot;
         this.scanner = scanner;
         this.layout = layout;
@@ -68,6 +72,7 @@ final class AuditReader {
             case GraphAuditMethods.ScanFingerprints scan -> scanFingerprints(scan.half(), cursor);
             case GraphAuditMethods.ScanSuppliedIds _ -> scanSuppliedIds(cursor);
             case GraphAuditMethods.ScanClaims _ -> scanClaims(cursor);
+            case GraphAuditMethods.ScanLabelBalances _ -> labels.readPage(cursor);
             case GraphAuditMethods.GetVertices lookup -> getVertices(lookup);
             case GraphAuditMethods.GetHalves lookup -> getHalves(lookup);
             case GraphAuditMethods.GetClaims lookup -> {

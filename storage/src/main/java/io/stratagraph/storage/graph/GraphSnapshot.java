@@ -52,7 +52,7 @@ public final class GraphSnapshot implements AutoCloseable {
         this.edgePostingScanner = new EdgePostingScanner(layout, names, scanner, edgeEpochs);
         this.selectionReader = new SelectionReader(scanner, layout, names, markedIds);
         this.copyReader = new CopyReader(scanner, layout, names, markedIds);
-        this.auditReader = new AuditReader(this, scanner, layout, names);
+        this.auditReader = new AuditReader(this, disk, scanner, layout, names);
     }
 
     /** Returns one page of a vertex or edge scan. Cursors are valid only for this snapshot. */

@@ -33,6 +33,17 @@ final class BackupServer {
         rpc.register(BackupMethods.READ_PAGE, (_, request) -> readPage(request));
         rpc.registerOneWay(BackupMethods.RENEW_PIN, (_, pin) -> scans.renewScan(pin.backupId(), pin.partition()));
         rpc.register(GraphAuditMethods.READ, (_, request) -> readForAudit(request));
+        rpc.register(GraphAuditMethods.RECOUNT_LABELS, (_, partition) -> recountLabels(partition));
+    }
+
+    private CompletableFuture<Boolean> recountLabels(int partition) {
+        PartitionReplica replica = host.findReplica(partition);
+        PartitionState state = replica == null ? null : replica.getState();
+        if (state == null || state.getGraph().isDiscarded()) {
+            throw StratagraphException.retryable(
+                    "Node=%s no longer has the graph of partition=%d".formatted(nodeName, partition));
+        }
+        return state.getGraph().recountLabels().thenApply(_ -> true);
     }
 
     private CompletableFuture<PinResponse> pin(PinRequest request) {

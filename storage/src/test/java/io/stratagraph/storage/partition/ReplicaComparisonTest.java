@@ -15,10 +15,12 @@ import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.audit.AuditReport;
+import io.stratagraph.protocol.audit.Difference;
 import io.stratagraph.protocol.audit.GraphAudit;
 import io.stratagraph.protocol.audit.GraphAuditMethods;
 import io.stratagraph.protocol.audit.ReplicaReport;
 import io.stratagraph.protocol.cluster.RequestLeases;
+import io.stratagraph.protocol.storage.StorageMethods;
 import io.stratagraph.runtime.KeyValueIterator;
 import io.stratagraph.runtime.Rpc;
 import io.stratagraph.runtime.RpcException;
@@ -42,6 +44,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReplicaComparisonTest {
     private static final byte GRAPH_SECTION = 4;
     private static final byte VERTEX_SPACE = 1;
+    private static final byte LABEL_KEY_SPACE = 7;
+    private static final long TIMEOUT_NANOS = 5_000_000_000L;
     private static final int VERTEX_COUNT = 200;
     private static final int MAX_RAFT_METHOD_ID = 19;
     private static final IndexDefinition INDEX =
@@ -101,6 +105,43 @@ class ReplicaComparisonTest {
         assertThat(refilled.edgeHalfCount()).isEqualTo(2 * VERTEX_COUNT);
     }
 
+    /** Removing an absent half subtracts it from the counts of every replica. */
+    @Test
+    void findsAndCorrectsWrongEdgeCounts() {
+        ElementId id = ElementId.of(0);
+        client.commit(new Mutation.RemoveEdge(
+                Direction.OUT, new EdgeRecord(new EdgeKey(id, "paid", id, ElementId.of(-1), false), Map.of())));
+        cluster.runForMillis(5_000);
+        assertThat(countEdges()).isEqualTo(VERTEX_COUNT - 1);
+
+        assertThat(verifyGraph().examples())
+                .hasSize(cluster.nodes.size())
+                .allMatch(difference -> difference.description().endsWith("[EDGE_COUNTS]"));
+        assertThat(repairGraph().differenceCounts()).containsEntry(Difference.Kind.WRONG_LABEL_COUNT, 3L);
+        cluster.nodes.forEach(SimulatedNode::crash);
+        cluster.nodes.forEach(cluster::start);
+        cluster.waitUntilReady();
+        cluster.runForMillis(5_000);
+
+        assertThat(verifyGraph().hasDifferences()).isFalse();
+        assertThat(countEdges()).isEqualTo(VERTEX_COUNT);
+    }
+
+    @Test
+    void findsAndCorrectsAMissingLabelKeyOfOneReplica() {
+        SimulatedNode follower = cluster.getOtherNodes(cluster.getLeader(0)).getFirst();
+        deleteFirstKey(follower, 0, LABEL_KEY_SPACE);
+
+        assertThat(repairGraph().examples())
+                .extracting(Difference::description)
+                .containsExactly("partition=0 on node=%s has wrong [LABEL_KEYS]".formatted(follower.getName()));
+        client.commit(StorageClient.createVertex(ElementId.of(-1), -1L));
+        cluster.runForMillis(5_000);
+
+        assertThat(verifyGraph().differenceCounts()).doesNotContainKey(Difference.Kind.WRONG_LABEL_COUNT);
+        findFirstKey(follower, 0, LABEL_KEY_SPACE);
+    }
+
     @Test
     void trustsTheOneReplicaThatHasWhatTheMajorityLacks() {
         deleteFirstKey(cluster.nodes.get(0), 0, VERTEX_SPACE);
@@ -147,7 +188,13 @@ class ReplicaComparisonTest {
         }
         assertThat(verifyGraph().replicas().mismatches().getFirst().intact()).isEmpty();
 
-        assertThat(cluster.await(startRefill()).countDifferences()).isEqualTo(1);
+        assertThat(cluster.await(startRefill()).examples())
+                .extracting(Difference::kind)
+                .containsExactly(
+                        Difference.Kind.UNMATCHED_EDGE_HALF,
+                        Difference.Kind.WRONG_LABEL_COUNT,
+                        Difference.Kind.WRONG_LABEL_COUNT,
+                        Difference.Kind.WRONG_LABEL_COUNT);
 
         AuditReport report = verifyGraph();
         assertThat(report.hasDifferences()).isFalse();
@@ -315,6 +362,27 @@ class ReplicaComparisonTest {
 
     private CompletableFuture<AuditReport> startRefill() {
         return client.submit(() -> GraphAudit.refillAndRepairGraph(client.runtime, client.view, () -> {}));
+    }
+
+    private AuditReport repairGraph() {
+        return cluster.await(client.submit(() -> GraphAudit.repairGraph(client.runtime, client.view, () -> {})));
+    }
+
+    private long countEdges() {
+        return client.view.getMap().listServingPartitions().stream()
+                .mapToLong(partition -> cluster.await(client.submit(() -> client.view
+                                .getRouter()
+                                .callLeader(
+                                        partition.id(),
+                                        StorageMethods.GET_LABEL_COUNTS,
+                                        partition.id(),
+                                        client.runtime.getLoop().getNanos() + TIMEOUT_NANOS,
+                                        TIMEOUT_NANOS,
+                                        StorageMethods.LabelCountsResponse::redirect)))
+                        .counts()
+                        .edgeCounts()
+                        .getOrDefault("paid", 0L))
+                .sum();
     }
 
     private AuditReport verifyGraph() {
