@@ -11,6 +11,6 @@ which fixes the first case only.
 
 **Cost.** See the decision.
 
-**Tests.** `RestoreToTimeTest.restoresAndSeeksEveryTimeExactly` and `seeksAnEarlierTimeAfterTheSourceOfAnIdleSplitIsDeleted`; `CommitHistoryTest`; the deliberate bugs `history-trust-own-clock` and `history-follow-clock-back`.
+**Tests.** `RestoreToTimeTest.restoresAndSeeksEveryTimeExactly` and `seeksAnEarlierTimeAfterTheSourceOfAnIdleSplitIsDeleted`; `CommitHistoryTest`; the deliberate bugs `commit-time-trust-own-clock` and `commit-time-follow-clock-back`.
 
 The script of the slow write now passes because that write's `commit_time` precedes its `since`. The property test is as strict: a time before the request gives the write, and the lines of `since` equal those of `earliest` from there.
