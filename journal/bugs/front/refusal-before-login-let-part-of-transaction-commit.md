@@ -17,5 +17,5 @@ Found by a model tester (0.4.0-clients-4 and -9).
 | Lead | Result |
 | --- | --- |
 | After a commit that timed out and then succeeded, the next request is `RETRYABLE:` | True by the code: `Session.runRequest` recorded that code for any late success. It now records the code that the client got. Not reproduced, and without a test |
-| Writes that a removed user has queued in a session still run | True by the code. Each request now checks its login at its turn. Not reproduced, and without a test |
+| Writes that a removed user has queued in a session still run | Reproduced by `AccessTest.runsNoWriteThatADemotedUserHasQueuedInASession`. Each request now checks its login at its turn |
 | A CORS preflight overtakes pipelined responses | Not changed: browsers do not pipeline, and no other client sends a preflight |

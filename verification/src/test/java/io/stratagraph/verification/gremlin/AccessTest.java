@@ -590,6 +590,33 @@ class AccessTest {
         }
     }
 
+    @Test
+    @Timeout(120)
+    void runsNoWriteThatADemotedUserHasQueuedInASession() throws Exception {
+        setRole("dan", Role.WRITE, 200);
+        String[] admin = createAuthorizationHeader("admin", PASSWORD);
+        String message = """
+                {"requestId": "%s", "op": "eval", "args": {"gremlin": "%s", "session": "queued", "evaluationTimeout": 0}}""";
+        UUID endlessId = UUID.randomUUID();
+        UUID writeId = UUID.randomUUID();
+        try (BlockingWebSocket socket = openWebSocket()) {
+            socket.sendMessage(
+                    message.formatted(UUID.randomUUID(), "g.inject(1)").getBytes(StandardCharsets.UTF_8));
+            assertThat(readStatuses(socket, 1, "dan", PASSWORD)).containsExactly(200);
+            socket.sendMessage(
+                    message.formatted(endlessId, HttpProbe.ENDLESS_SCRIPT).getBytes(StandardCharsets.UTF_8));
+            socket.sendMessage(message.formatted(writeId, "g.addV().count()").getBytes(StandardCharsets.UTF_8));
+            while (!https.get("/gremlin/status", admin).body().contains(writeId.toString())) {
+                Thread.sleep(20);
+            }
+            setRole("dan", Role.READ, 403);
+
+            https.post("/gremlin/status", "cancelQuery=true&queryId=" + endlessId, admin);
+
+            assertThat(readStatuses(socket, 2, "dan", PASSWORD)).containsExactlyInAnyOrder(499, 403);
+        }
+    }
+
     /** The Go driver reports the reason as the error of every request in progress. */
     @Test
     @Timeout(60)
