@@ -60,17 +60,19 @@ abstract class BackgroundSweep {
 
     abstract void finish();
 
-    /**
-     * Starts from the first key, if the sweep is needed. It first refuses the snapshots that precede this call, because
-     * its changes are unversioned.
-     */
+    /** Returns whether its unversioned changes could give a wrong result at a snapshot that precedes {@link #restart}. */
+    abstract boolean invalidatesSnapshots();
+
+    /** Starts from the first key, if the sweep is needed. It first refuses the snapshots that it invalidates. */
     final void restart() {
         stop();
         position = range.fromKey();
         if (isNeeded()) {
             long maxTimestamp = store.getMaxTimestamp();
             timer = loop.schedule(START_DELAY_NANOS, () -> {
-                store.raiseFloor(maxTimestamp);
+                if (invalidatesSnapshots()) {
+                    store.raiseFloor(maxTimestamp);
+                }
                 runStep();
             });
         }

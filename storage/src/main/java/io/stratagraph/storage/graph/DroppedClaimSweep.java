@@ -50,6 +50,11 @@ final class DroppedClaimSweep extends BackgroundSweep {
     }
 
     @Override
+    boolean invalidatesSnapshots() {
+        return false;
+    }
+
+    @Override
     void visit(StoredEntry entry) {
         if (claims.belongsToDroppedIndex(
                 new ClaimKey(layout.readOwner(entry.key()).readBytes()))) {

@@ -29,6 +29,11 @@ final class EdgeOrderMigration extends BackgroundSweep {
     }
 
     @Override
+    boolean invalidatesSnapshots() {
+        return true;
+    }
+
+    @Override
     void visit(StoredEntry entry) {
         edges.migrate(entry);
     }

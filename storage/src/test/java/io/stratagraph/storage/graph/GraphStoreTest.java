@@ -142,6 +142,22 @@ class GraphStoreTest {
     }
 
     @Test
+    void servesEarlierSnapshotsAfterAnIndexIsDropped() {
+        fixture.setSchema(
+                List.of(STATUS_INDEX, new IndexDefinition(1, "card", "number", IndexType.LONG, true, 0)), List.of());
+        ClaimKey key = ClaimKey.forEdgeId(CARD);
+        fixture.commit(1, new Mutation.PutClaim(key, new byte[] {1}, 0));
+        ReadOperation read = new ReadOperation.Claims(List.of(key));
+        Object expected = fixture.read(read, 1);
+        fixture.commit(2, new Mutation.RemoveClaim(key));
+
+        fixture.setSchema(List.of(STATUS_INDEX), List.of());
+        fixture.simulation.runFor(Duration.ofSeconds(6));
+
+        assertThat(fixture.read(read, 1)).usingRecursiveComparison().isEqualTo(expected);
+    }
+
+    @Test
     void migratesExistingEdgesToNewOrderAcrossRestart() {
         addPayments(1, 5000);
         fixture.setSchema(List.of(), ORDER_BY_TIME);
