@@ -109,7 +109,7 @@ final class IntentPuller {
     private final long epoch;
     private final String replicaName;
 
-    /** Above the id of every index that the store had when the replica opened. */
+    /** Above the id of every index that was built when the replica opened. Any other is built anew, and a partition may not have logged it yet. */
     private final int nextIndexId;
 
     private long requiredTimestamp;
@@ -138,8 +138,8 @@ final class IntentPuller {
         this.replicaName = ShardPlacement.getReplicaName(
                 store.getShardId(), view.getConfig().name());
         this.epoch = view.getMap().recovery().epoch();
-        this.nextIndexId = store.getIndexes().stream()
-                .mapToInt(index -> index.getId() + 1)
+        this.nextIndexId = store.getBuiltIndexIds().stream()
+                .mapToInt(indexId -> indexId + 1)
                 .max()
                 .orElse(0);
         followers.forEach(follower -> sources.add(new Source(follower, loop)));

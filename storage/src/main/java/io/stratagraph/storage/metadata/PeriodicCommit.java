@@ -3,6 +3,7 @@ package io.stratagraph.storage.metadata;
 import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.RecoveryMethods.Report;
 import io.stratagraph.protocol.cluster.RecoveryMethods.Status;
+import io.stratagraph.protocol.transaction.CommonCommit;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.NodeRuntime;
 import java.util.Collection;

@@ -118,7 +118,8 @@ final class RecoveryRules {
     static List<Integer> findDamagedPartitions(ClusterMap map, Map<Integer, Report> reports) {
         return reports.keySet().stream()
                 .filter(partition -> getReport(reports, partition).needsRepair()
-                        || lacksUniqueIndex(getReport(reports, partition).schema(), map.schema())
+                        || (map.slots().isServing(partition)
+                                && lacksUniqueIndex(getReport(reports, partition), map.schema()))
                         || (map.slots().isServing(partition)
                                 && predatesReadyIndex(
                                         getReport(reports, partition).schema(), map.schema()))
@@ -163,9 +164,17 @@ final class RecoveryRules {
                 && createAgeOrder(reports).compare(partition, other) <= 0;
     }
 
-    /** A partition logs that a unique index is ready after the claims of its build, and no digest shows the loss of those that involved no other partition. */
-    private static boolean lacksUniqueIndex(Schema logged, Schema current) {
-        return !listBuiltUniqueIndexIds(logged).containsAll(listBuiltUniqueIndexIds(current));
+    /**
+     * No digest shows the loss of the claims of a build that involved no other partition. They precede both the entry that makes the index
+     * ready, which a partition logs up to a second after the cluster map has it, and every commit above its ready timestamp, of which the
+     * build makes one in all partitions.
+     */
+    private static boolean lacksUniqueIndex(Report report, Schema current) {
+        List<Integer> loggedIds =
+                listBuiltUniqueIndexes(report.schema()).map(IndexDefinition::id).toList();
+        return listBuiltUniqueIndexes(current)
+                .anyMatch(
+                        index -> !loggedIds.contains(index.id()) && !index.isReadyAt(report.highestCommitTimestamp()));
     }
 
     /** Every serving partition logs an index before it becomes ready. One that has lost that entry may hold values that do not fit. */
@@ -174,11 +183,8 @@ final class RecoveryRules {
                 .anyMatch(index -> !index.isBuilding() && !index.isDropping() && index.id() >= logged.nextIndexId());
     }
 
-    private static List<Integer> listBuiltUniqueIndexIds(Schema schema) {
-        return schema.indexes().stream()
-                .filter(index -> index.unique() && !index.isBuilding())
-                .map(IndexDefinition::id)
-                .toList();
+    private static Stream<IndexDefinition> listBuiltUniqueIndexes(Schema schema) {
+        return schema.indexes().stream().filter(index -> index.unique() && !index.isBuilding());
     }
 
     /** A partition loses the end of its log, so of two that disagree, the one with the later commit is the intact one. */

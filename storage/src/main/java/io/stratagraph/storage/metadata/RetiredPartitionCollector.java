@@ -6,6 +6,7 @@ import io.stratagraph.protocol.cluster.ClusterStatus;
 import io.stratagraph.protocol.cluster.ShardPlacement;
 import io.stratagraph.protocol.index.IndexMethods;
 import io.stratagraph.protocol.split.SplitMethods.ReplicaUsage;
+import io.stratagraph.protocol.transaction.CommonCommit;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.Rpc;
 import io.stratagraph.storage.placement.SplitRules;

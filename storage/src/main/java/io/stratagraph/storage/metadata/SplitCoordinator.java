@@ -13,6 +13,7 @@ import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.cluster.NodeStatus;
 import io.stratagraph.protocol.split.SplitMethods;
 import io.stratagraph.protocol.split.SplitMethods.SplitProgress;
+import io.stratagraph.protocol.transaction.CommonCommit;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;

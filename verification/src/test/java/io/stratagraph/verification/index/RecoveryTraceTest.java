@@ -168,6 +168,44 @@ class RecoveryTraceTest {
     }
 
     @Test
+    void powerFailureRightAfterAUniqueIndexIsReadyStartsNoRepair() {
+        addVertex(1, "phone", "1");
+        SchemaSpec spec = new SchemaSpec(
+                List.of(Front.STRING_INDEX, EMAIL_INDEX, Front.createIndex("phone", IndexType.STRING, true)),
+                List.of());
+        IndexCluster.HeldMessages auditReads = cluster.hold(GraphAuditMethods.READ, _ -> true);
+        front.run(() -> new SchemaStore(front.view).apply(spec, ApplyOptions.ALLOW_DROP));
+        BuildProgress progress = front.advanceBuild(new byte[0]);
+        while (!progress.message().startsWith("Ready")) {
+            progress = front.advanceBuild(progress.continuation());
+        }
+
+        cluster.storageNodes.forEach(SimulatedNode::crash);
+        cluster.storageNodes.forEach(cluster::startStorageNode);
+        cluster.runForSeconds(5);
+
+        assertThat(auditReads.messages()).isEmpty();
+        assertThatThrownBy(() -> addVertex(0, "phone", "1")).hasMessageContaining("CONSTRAINT_VIOLATION");
+    }
+
+    @Test
+    void indexThatIsAddedWhileAPartitionIsDownDiscardsNoOtherIndex() {
+        ElementId vertex = addVertex(1, KEY, "a");
+        SchemaSpec spec = new SchemaSpec(
+                List.of(Front.STRING_INDEX, EMAIL_INDEX, Front.createIndex("phone", IndexType.STRING, false)),
+                List.of());
+        storage2.crash();
+        front.run(() -> new SchemaStore(front.view).apply(spec, ApplyOptions.ALLOW_DROP));
+        cluster.runForSeconds(3);
+        cluster.hold(IndexMethods.SCAN_POSTINGS, _ -> true);
+
+        cluster.startStorageNode(storage2);
+        cluster.runForSeconds(5);
+
+        assertThat(front.find("a")).containsExactly(vertex.getLong());
+    }
+
+    @Test
     void secondPowerFailureOfASuspendedPartitionRestartsTheRecoveryAtOnce() {
         ElementId source = addVertex(0, KEY, "a");
         EdgeRecord edge = createEdge(source, addVertex(1, KEY, "b"));
@@ -264,6 +302,10 @@ class RecoveryTraceTest {
         });
 
         Front newFront = cluster.addFront(false);
+        // Partition 0 has lost the commit that ended the build.
+        newFront.run(() ->
+                newFront.view.createMajorityRecovery().poll(new MajorityRecovery.Request(List.of(), List.of(0), 0)));
+        cluster.runForSeconds(4);
 
         assertThat(readVertex(newFront, vertices.getFirst()).getValues(KEY)).isEqualTo(Front.toProperties("new"));
         assertThat(newFront.view

@@ -11,6 +11,7 @@ import io.stratagraph.protocol.cluster.MetadataProtocol;
 import io.stratagraph.protocol.index.KeyRanges;
 import io.stratagraph.protocol.index.PostingScan;
 import io.stratagraph.protocol.index.ReplicaStatus;
+import io.stratagraph.protocol.transaction.CommonCommit;
 import io.stratagraph.runtime.Futures;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.transaction.search.IndexClient;
@@ -92,6 +93,7 @@ final class BuildSteps {
     /** Makes those of {@code finished} that are still building ready, in place of the indexes that they follow. */
     CompletableFuture<?> markReady(List<IndexDefinition> finished) {
         return view.getTimestamp()
+                .thenCompose(timestamp -> markClaimsComplete(finished).thenApply(_ -> timestamp))
                 .thenCompose(timestamp -> updateIndexes(indexes -> {
                     for (IndexDefinition index : finished) {
                         int position = indexes.indexOf(index);
@@ -102,6 +104,19 @@ final class BuildSteps {
                         }
                     }
                 }));
+    }
+
+    /** A commit above the ready timestamp of a unique index tells a recovery that the partition has the claims of its build. */
+    private CompletableFuture<Void> markClaimsComplete(List<IndexDefinition> finished) {
+        if (finished.stream().noneMatch(IndexDefinition::unique)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return new CommonCommit(runtime, view).tryCommit().thenAccept(isCommitted -> {
+            if (!isCommitted) {
+                throw StratagraphException.retryable(
+                        "A partition did not record the end of the build of a unique index");
+            }
+        });
     }
 
     /**

@@ -1,13 +1,10 @@
-package io.stratagraph.storage.metadata;
+package io.stratagraph.protocol.transaction;
 
 import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.graph.ClaimKey;
 import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
-import io.stratagraph.protocol.transaction.CommitCoordinator;
-import io.stratagraph.protocol.transaction.CommitRequest;
-import io.stratagraph.protocol.transaction.CommitResult;
 import io.stratagraph.runtime.NodeRuntime;
 import java.util.List;
 import java.util.Map;
@@ -20,24 +17,24 @@ import java.util.concurrent.TimeUnit;
  * Commits a transaction without an effect in which every serving partition takes part. A partition that later returns to an earlier
  * state then differs from all others in its commit digests, also if the commits that it has lost were with a deleted partition.
  */
-final class CommonCommit {
+public final class CommonCommit {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final NodeRuntime runtime;
     private final ClusterView view;
 
-    CommonCommit(NodeRuntime runtime, ClusterView view) {
+    public CommonCommit(NodeRuntime runtime, ClusterView view) {
         this.runtime = runtime;
         this.view = view;
     }
 
     /** Returns whether it has committed. */
-    CompletableFuture<Boolean> tryCommit() {
+    public CompletableFuture<Boolean> tryCommit() {
         return commit().thenApply(OptionalLong::isPresent);
     }
 
     /** Returns the commit timestamp, if it has committed. */
-    CompletableFuture<OptionalLong> commit() {
+    public CompletableFuture<OptionalLong> commit() {
         return view.getTimestamp()
                 .thenCompose(timestamp -> {
                     ClusterMap map = view.getMap();
