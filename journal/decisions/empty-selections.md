@@ -31,7 +31,6 @@ A template is derived from a request that has passed it, and the length of a lis
 The first attempt recognized a binding by the identity of its map. That failed, because `Bytecode` copies every map; the parser now replaces it.
 
 Not detectable: a spread `V(...[])`, which is `V()`; and a match that has lost only some entries, such as `{kind: 'user', email: undefined}`.
-`PartitionStrategy` adds its key to a computed match before the check sees it, so that match counts as not empty.
 
 ## Operands over GraphBinary (K19)
 

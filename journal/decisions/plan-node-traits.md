@@ -32,7 +32,8 @@ The testers' fuzzers compare with TinkerGraph without optimizations. These runs 
 | `fuzz_nodes.py`, reads | 2,933 | No difference |
 | `fuzz_small.py` | 5,814 | No difference |
 | `fuzz_nodes.py`, writes | 208 | One difference, in a count of edges that the request drops; the manual lists that |
-| The same reads under `PartitionStrategy` | 6,303 | No difference |
+| `fuzz_reads.py`, `fuzz_writes.py`, `check_shortest_paths.py` | 555; 39; 2,495 | No difference |
+| The reads of `fuzz_nodes.py` under `PartitionStrategy` | 6,303 | No difference |
 | The same with `withSack(1, sum)` or `max` | 3,700 | One difference, with `optional()` and a barrier after merged traversers, for which the manual lists a correction |
 | Sorts, `dedup` and ranges in loops and branches, at degrees of 4,700, on the executor and the fallback | 1,123 | No difference |
 | `order().tail(n)` with step labels | | [A wrong answer](../bugs/query/tail-keeps-first-tie.md), fixed |

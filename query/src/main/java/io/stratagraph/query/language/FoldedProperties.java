@@ -14,6 +14,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.step.map.AddVertexStepCont
 import org.apache.tinkerpop.gremlin.process.traversal.step.sideEffect.SideEffectStep;
 import org.apache.tinkerpop.gremlin.structure.Element;
 import org.apache.tinkerpop.gremlin.structure.T;
+import org.apache.tinkerpop.gremlin.structure.Vertex;
 import org.apache.tinkerpop.gremlin.structure.VertexProperty.Cardinality;
 import org.jspecify.annotations.Nullable;
 
@@ -68,8 +69,12 @@ final class FoldedProperties {
             method.accept(arguments);
             return;
         }
-        RepeatedWriteStep write = mayRepeatKey(arguments[keyIndex])
-                ? new RepeatedWriteStep(traversal, arguments[keyIndex], arguments[keyIndex + 1])
+        // TinkerPop also folds a computed key that has a cardinality, and then ignores that.
+        Cardinality cardinality = keyIndex == 1 && arguments[1] instanceof Traversal && arguments[0] != null
+                ? (Cardinality) arguments[0]
+                : Cardinality.single;
+        RepeatedWriteStep write = cardinality != Cardinality.single || mayRepeatKey(arguments[keyIndex])
+                ? new RepeatedWriteStep(traversal, cardinality, arguments[keyIndex], arguments[keyIndex + 1])
                 : null;
         recordKey(arguments[keyIndex]);
         method.accept(arguments);
@@ -108,10 +113,16 @@ final class FoldedProperties {
 
     private static final class RepeatedWriteStep extends SideEffectStep<Element> {
         private final int index;
+        private final Cardinality cardinality;
         private final Operands operands = new Operands();
 
-        RepeatedWriteStep(Traversal.Admin<?, ?> traversal, @Nullable Object key, @Nullable Object value) {
+        RepeatedWriteStep(
+                Traversal.Admin<?, ?> traversal,
+                Cardinality cardinality,
+                @Nullable Object key,
+                @Nullable Object value) {
             super(traversal);
+            this.cardinality = cardinality;
             index = traversal.getSteps().size();
             operands.key = key;
             operands.value = value;
@@ -119,32 +130,51 @@ final class FoldedProperties {
 
         void captureOperands() {
             if (operands.key instanceof Traversal.Admin<?, ?> child) {
-                child.addStep(new CaptureStep(child, result -> operands.key = result));
+                child.addStep(new CaptureStep(child, result -> {
+                    operands.key = result.get();
+                    if (cardinality != Cardinality.single && operands.key instanceof String) {
+                        // The adding step ignores this token, so that the value is added only once.
+                        result.set(T.key);
+                    }
+                }));
             }
             if (operands.value instanceof Traversal.Admin<?, ?> child) {
-                child.addStep(new CaptureStep(child, result -> operands.value = result));
+                child.addStep(new CaptureStep(child, result -> operands.value = result.get()));
             }
         }
 
         @Override
         protected void sideEffect(Traverser.Admin<Element> traverser) {
-            if (operands.key instanceof String key) {
+            if (operands.key instanceof String key && traverser.get() instanceof Vertex vertex) {
+                vertex.property(cardinality, key, operands.value);
+            } else if (operands.key instanceof String key) {
                 traverser.get().property(key, operands.value);
             }
         }
     }
 
     private static final class CaptureStep extends SideEffectStep<Object> {
-        private final Consumer<@Nullable Object> consumer;
+        private final Consumer<Traverser.Admin<Object>> consumer;
 
-        CaptureStep(Traversal.Admin<?, ?> traversal, Consumer<@Nullable Object> consumer) {
+        CaptureStep(Traversal.Admin<?, ?> traversal, Consumer<Traverser.Admin<Object>> consumer) {
             super(traversal);
             this.consumer = consumer;
         }
 
         @Override
         protected void sideEffect(Traverser.Admin<Object> traverser) {
-            consumer.accept(traverser.get());
+            consumer.accept(traverser);
+        }
+
+        /** The adding step evaluates only one of several equal keys. */
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof CaptureStep step && consumer.equals(step.consumer);
+        }
+
+        @Override
+        public int hashCode() {
+            return consumer.hashCode();
         }
     }
 }
