@@ -29,7 +29,7 @@ for up to 8 s ([the bugs](../bugs/storage/split-replay-never-ended-or-froze-for-
 | Case | 0.4.0, from the tester's report | Now |
 | --- | --- | --- |
 | Batches of 10,000 edges (`splits-5`) | Frozen for 5.0 to 8.1 s; reads fail | Frozen for 199 ms, and for 348 ms in a run with the first throttle. No request fails; the slowest read takes 0.1 and 0.4 s |
-| 20 MB/s with round trips of 20 ms (`splits-6`) | 1,087 MiB of log after 60 s, and no end | The split ends, and all 2,336 writes succeed |
+| 20 MB/s with round trips of 20 ms (`splits-6`) | 1,087 MiB of log after 60 s, and no end | The split ends, and all 2,336 writes succeed. So do all 2,400 with disks of 1,200 MiB, on which 0.4.0 exited |
 
 **Cost.** Large writes to the source are slowed to half of the replay's rate while it is throttled, and are sent again every 200 ms meanwhile. One whose timeout ends first fails as `RETRYABLE:`.
 The call that carries the activation cannot be undone, so it keeps its own timeout of 2 s, after which the split is cancelled.

@@ -23,3 +23,5 @@ Until it ends, `g.E().count()` scans, and the counts per label fail as `RETRYABL
 
 **Tests.** `SplitLoadTest.dropOfAHubContinuesAcrossASwitch`, and two `findsAndCorrects` cases of `ReplicaComparisonTest`. Every simulator seed ends with this audit.
 `keepsOneReplicaIfEachLacksAnotherRecord` expected one difference, and now names that one and the three wrong counts that it had overlooked.
+
+A cluster that this drop had damaged under 0.4.0 was upgraded node by node and finalized. `graph verify` named the three replicas, and `g.E().count()` was right as soon as `graph repair` returned.

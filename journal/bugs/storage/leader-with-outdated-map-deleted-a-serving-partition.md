@@ -28,4 +28,4 @@ won an election during the freeze. After 60 s, 96 of 200 vertices were gone for 
 
 **Tests.** `SplitFaultTest.leaderWhoseMapPrecedesTheFirstSwitchDoesNotRetireTheSourceOfTheNextSplit`. The simulator had no fault that outlasts a split, and its faults
 end after at most 4 s. `OutdatedMapPhase` now keeps one node's map old across two splits and a history window, in about one seed of 18.
-It catches `split-retire-by-outdated-map.patch` with seed 2.
+It catches `split-retire-by-outdated-map.patch` within 20 seeds.

@@ -18,3 +18,5 @@ A target now derives no intent record until it is activated, so long texts no lo
 **Cost.** The rows of a batch are no longer loaded while the previous entry is applied.
 
 **Test.** `ImportedRowsTest`, with a restart after 0, 1, 2 and 20 slices.
+
+Three nodes that the case had ended under 0.4.0 started with the fix and the same heap at the first attempt. They had all 240 vertices, and `graph verify` was clean.
