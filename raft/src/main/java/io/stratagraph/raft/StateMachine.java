@@ -66,6 +66,11 @@ public interface StateMachine {
         return false;
     }
 
+    /** Returns whether an abandoned history may have had a group with the id of this new one, whose terms must then be higher. */
+    default boolean mayReuseGroupId() {
+        return false;
+    }
+
     /** Returns whether a deferred resume also completes when another voter reports itself as active in a Raft message. */
     default boolean resumesBesideActiveVoter() {
         return false;

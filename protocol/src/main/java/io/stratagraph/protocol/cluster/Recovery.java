@@ -1,5 +1,8 @@
 package io.stratagraph.protocol.cluster;
 
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+
 /**
  * The cluster's recovery epoch, and how far it is from serving clients.
  *
@@ -8,7 +11,8 @@ package io.stratagraph.protocol.cluster;
  * serves only those of its own epoch.
  *
  * @param epoch a counter in the high half and a random number in the low half, so that a cluster that has lost its
- *     counter does not repeat an epoch
+ *     counter does not repeat an epoch. The counter of a confirmed map is at least the wall clock's second, so an epoch is also above
+ *     those of a history that restored disks have abandoned
  * @param baseEpoch while {@link Phase#LOCATING}, the epoch of the confirmed map that the placements come from
  * @param baseMapVersion the version of that map
  */
@@ -17,6 +21,12 @@ public record Recovery(long epoch, Phase phase, long baseEpoch, long baseMapVers
     public static final long FIRST_EPOCH = 0;
 
     public static final Recovery INITIAL = of(FIRST_EPOCH, Phase.SERVING);
+
+    private static final long CLOCK_START_MILLIS =
+            Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
+
+    /** Reached in 2088. It leaves 2^27 counter values for recoveries. */
+    private static final long MAX_CLOCK_SECONDS = Integer.MAX_VALUE - (1L << 27);
 
     /** Front servers start transactions only while {@link #SERVING}. */
     public enum Phase {
@@ -39,6 +49,12 @@ public record Recovery(long epoch, Phase phase, long baseEpoch, long baseMapVers
     /** Returns an epoch above {@code epoch}. */
     public static long createNextEpoch(long epoch, long random) {
         return ((epoch >>> Integer.SIZE) + 1) << Integer.SIZE | Integer.toUnsignedLong((int) random);
+    }
+
+    /** Returns the epoch that belongs to the wall time {@code epochMillis}, or {@link #FIRST_EPOCH} if that is out of range. */
+    public static long getClockEpoch(long epochMillis) {
+        long seconds = TimeUnit.MILLISECONDS.toSeconds(epochMillis - CLOCK_START_MILLIS);
+        return seconds > 0 && seconds <= MAX_CLOCK_SECONDS ? seconds << Integer.SIZE : FIRST_EPOCH;
     }
 
     public boolean isServing() {

@@ -68,8 +68,8 @@ final class Election {
     }
 
     /** Returns the vote that follows this pre-vote, which requires every incarnation that has granted it. */
-    Election createUnanimousVote(Kind voteKind, int skippedTermCount) {
-        return new Election(voteKind, term + skippedTermCount, false, configuration, getGrantedIncarnations());
+    Election createUnanimousVote(Kind voteKind, long voteTerm) {
+        return new Election(voteKind, voteTerm, false, configuration, getGrantedIncarnations());
     }
 
     /** Returns the vote that follows this pre-vote if both of {@code pair} have granted it and one is active, or null. */

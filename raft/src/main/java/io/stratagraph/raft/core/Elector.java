@@ -21,7 +21,7 @@ final class Elector {
 
     private static final int MAX_VOTE_BACKOFF = 10;
 
-    /** An election without an active majority skips terms, because a majority of old disks has forgotten the last ones. A repeated term would make different entries look equal to a replica that remembers them. */
+    /** If the wall clock is behind the log, an election without an active majority skips a random number of terms. Old disks have forgotten the last ones, and a repeated term would make different entries look equal. */
     private static final int MIN_SKIPPED_TERMS = 1 << 10;
 
     private static final int SKIPPED_TERM_RANGE = 1 << 14;
@@ -151,7 +151,8 @@ final class Elector {
         if (isCurrent && !hasLeader() && epoch > Terms.getEpoch(replica.getTerm()) && epoch <= Terms.MAX_EPOCH) {
             GroupConfiguration configuration = new GroupConfiguration(List.copyOf(incarnations.keySet()), List.of());
             campaignTick = currentTick + Timing.MAX_PRE_VOTE_RETRY_TICKS;
-            startPreVote(Election.createDataLossPreVote(Terms.getFirstTerm(epoch), configuration, incarnations));
+            long term = Terms.createTerm(epoch, Math.max(Terms.getNumber(replica.getTerm()), getClockNumber()));
+            startPreVote(Election.createDataLossPreVote(term, configuration, incarnations));
         }
     }
 
@@ -326,7 +327,7 @@ final class Elector {
             }
         } else if (isDataLoss) {
             if (current.isWon()) {
-                startVote(current.createUnanimousVote(Kind.DATA_LOSS, 0));
+                startVote(current.createUnanimousVote(Kind.DATA_LOSS, current.getTerm()));
             }
         } else if (replica.isActive() && current.hasActiveMajority()) {
             startVote(Election.createMajorityVote(current.getTerm(), replica.getConfiguration()));
@@ -355,11 +356,24 @@ final class Elector {
                                 ? consents.isLost(voter)
                                 : consents.mayOmit(voter, replica.getTerm(), incarnations));
         if (isComplete && (isCreation || !preVote.isMajorityLost())) {
-            int skippedTermCount = isCreation || preVote.hasActiveMajority()
-                    ? 0
-                    : MIN_SKIPPED_TERMS + effects.getRandomInt(SKIPPED_TERM_RANGE);
-            startVote(preVote.createUnanimousVote(isCreation ? Kind.CREATION : Kind.UNANIMOUS, skippedTermCount));
+            boolean mayAbandonHistory = isCreation ? effects.mayReuseGroupId() : !preVote.hasActiveMajority();
+            long term = mayAbandonHistory ? chooseTermOfNewHistory(preVote.getTerm()) : preVote.getTerm();
+            startVote(preVote.createUnanimousVote(isCreation ? Kind.CREATION : Kind.UNANIMOUS, term));
         }
+    }
+
+    /** Returns at least {@code minTerm}, and a term above those that the voters may have forgotten; see {@link Terms}. */
+    private long chooseTermOfNewHistory(long minTerm) {
+        long clockTerm = Terms.createTerm(Terms.getEpoch(minTerm), getClockNumber());
+        // Concurrent candidates with equal terms would split the vote.
+        int voterIndex = Math.max(0, replica.getConfiguration().voters().indexOf(replica.getName()));
+        return clockTerm > log.getLastPosition().term()
+                ? Math.max(minTerm, clockTerm) + voterIndex
+                : minTerm + MIN_SKIPPED_TERMS + effects.getRandomInt(SKIPPED_TERM_RANGE);
+    }
+
+    private long getClockNumber() {
+        return Terms.getClockNumber(effects.getEpochMillis());
     }
 
     private int getOverloadTicks() {

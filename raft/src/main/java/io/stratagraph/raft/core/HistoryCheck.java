@@ -1,19 +1,27 @@
 package io.stratagraph.raft.core;
 
 import io.stratagraph.raft.core.Message.Append;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether a replica's <em>final</em> entries, those that it knows to be committed or has applied, belong to its
  * leader's history. Raft guarantees that unless a majority lost data: in a new epoch, or unnoticed, through old disks.
  */
 final class HistoryCheck {
+    private static final Logger LOG = LoggerFactory.getLogger(HistoryCheck.class);
+
     private final Replica replica;
     private final ReplicaLog log;
+    private final ReplicaEffects effects;
 
     /** The final entries are known to belong to the history of this epoch. */
     private long verifiedEpoch;
 
-    HistoryCheck(Replica replica, ReplicaLog log) {
+    private long reportedAbandonedEpoch;
+
+    HistoryCheck(Replica replica, ReplicaLog log, ReplicaEffects effects) {
+        this.effects = effects;
         this.replica = replica;
         this.log = log;
         this.verifiedEpoch = Terms.getEpoch(log.getLastPosition().term());
@@ -21,6 +29,24 @@ final class HistoryCheck {
 
     void markVerified() {
         verifiedEpoch = Terms.getEpoch(replica.getTerm());
+    }
+
+    /** Returns whether a message of {@code term} must be ignored. Adopting its epoch would end the current history. */
+    boolean isAbandoned(String sender, long term) {
+        long epoch = Terms.getEpoch(term);
+        if (epoch <= Terms.getEpoch(replica.getTerm())
+                || !Terms.isOfAbandonedEpoch(term, log.getLastPosition().term(), effects.getEpochMillis())) {
+            return false;
+        }
+        if (epoch != reportedAbandonedEpoch) {
+            reportedAbandonedEpoch = epoch;
+            LOG.warn(
+                    "Group {} ignores node={}, whose term={} belongs to a history that restored disks have abandoned. If it holds a replica, start it with an empty data directory",
+                    replica.getGroupId(),
+                    sender,
+                    term);
+        }
+        return true;
     }
 
     /** An active voter took part in every election of its epoch, so a contradiction is a fault that must stop it. */

@@ -105,7 +105,7 @@ public final class Replica {
         this.initialConfiguration =
                 mayBootstrap ? new GroupConfiguration(initialVoters, List.of()) : GroupConfiguration.EMPTY;
         reloadMembers();
-        this.history = new HistoryCheck(this, log);
+        this.history = new HistoryCheck(this, log, effects);
         this.elector = new Elector(this, log, effects, consents);
     }
 
@@ -165,8 +165,11 @@ public final class Replica {
     }
 
     public void receive(String sender, Message message) {
+        boolean acceptsDataLoss = message.body() instanceof VoteRequest request && request.isDataLossAccepted();
+        if (!acceptsDataLoss && history.isAbandoned(sender, message.term())) {
+            return;
+        }
         boolean isAddressed = message.toIncarnation() == incarnation;
-
         switch (message.body()) {
             case Append append -> {
                 Follower current = followLeader(sender, message.term(), message.fromIncarnation());
@@ -305,7 +308,7 @@ public final class Replica {
     /** Returns true if the install may begin; the state machine then counts as missing until it has finished. */
     public boolean beginSnapshot(String sender, long term, long senderIncarnation, LogBase snapshot) {
         LogPosition position = snapshot.position();
-        if (followLeader(sender, term, senderIncarnation) == null) {
+        if (history.isAbandoned(sender, term) || followLeader(sender, term, senderIncarnation) == null) {
             return false;
         }
         elector.onLeaderContact(sender);

@@ -24,4 +24,10 @@ public interface ReplicaEffects {
 
     /** Returns a uniformly distributed value in {@code [0, bound)}. */
     int getRandomInt(int bound);
+
+    /** Returns the wall time, which only orders the histories of {@link Terms}. */
+    long getEpochMillis();
+
+    /** See {@link io.stratagraph.raft.StateMachine#mayReuseGroupId}. */
+    boolean mayReuseGroupId();
 }

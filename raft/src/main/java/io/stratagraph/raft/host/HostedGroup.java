@@ -342,6 +342,16 @@ final class HostedGroup implements RaftGroup, ReplicaEffects {
         return runtime.getLoop().getRandom().nextInt(bound);
     }
 
+    @Override
+    public long getEpochMillis() {
+        return runtime.getEpochMillis();
+    }
+
+    @Override
+    public boolean mayReuseGroupId() {
+        return stateMachine.mayReuseGroupId();
+    }
+
     Replica getReplica() {
         return replica;
     }

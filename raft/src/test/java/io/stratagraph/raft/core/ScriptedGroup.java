@@ -3,6 +3,7 @@ package io.stratagraph.raft.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.raft.Survivors;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,7 @@ final class ScriptedGroup {
     private final Map<EpochIndex, LogEntry> committedEntries = new HashMap<>();
     private final SplittableRandom random = new SplittableRandom(1);
     private long lastIncarnation;
+    private long epochMillis = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
     private int deactivationTicks = Integer.MAX_VALUE;
 
     /** Starts the voters and lets the first one win the first election. */
@@ -50,6 +52,17 @@ final class ScriptedGroup {
 
     void setDeactivationTicks(int ticks) {
         deactivationTicks = ticks;
+    }
+
+    long getEpochSeconds() {
+        return epochMillis / 1000;
+    }
+
+    /** Restarts every voter with its disk in {@code disks}, which abandons the entries that were committed since. */
+    void restoreDisks(Map<String, MemoryLog> disks) {
+        dropMessages();
+        voters.forEach(name -> restart(name, disks.get(name).copy()));
+        committedEntries.clear();
     }
 
     ReplicaProcess getProcess(String name) {
@@ -102,6 +115,7 @@ final class ScriptedGroup {
     /** Lets ten seconds pass for {@code names}, which reach only each other. The other replicas are paused. */
     void run(String names) {
         for (int tick = 0; tick < 200; tick++) {
+            epochMillis += 50;
             splitNames(names).forEach(this::tick);
             deliverAmong(names);
         }
@@ -209,6 +223,16 @@ final class ScriptedGroup {
         @Override
         public int getRandomInt(int bound) {
             return random.nextInt(bound);
+        }
+
+        @Override
+        public long getEpochMillis() {
+            return epochMillis;
+        }
+
+        @Override
+        public boolean mayReuseGroupId() {
+            return false;
         }
     }
 }

@@ -122,6 +122,7 @@ final class MetadataLeader {
         if (closed || isRecreated()) {
             return CompletableFuture.failedFuture(createNotLeaderError(config));
         }
+        recovery.recordCallerEpoch(request.mapEpoch());
         MetadataState state = stateSupplier.get();
         if (needsInitialization(state.map())) {
             return updateMap(UnaryOperator.identity()).thenCompose(ignored -> grantTimestamp(stableRequest));

@@ -27,6 +27,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -82,6 +83,7 @@ final class RecoveryCoordinator {
     private final CompletableFuture<Void> firstAdoption = new CompletableFuture<>();
     private final LossConsent lossConsent = new LossConsent();
     private final PeriodicCommit periodicCommit;
+    private long highestCallerEpoch;
     private int failureCount;
     private String lastFailure = "";
     private boolean isRunning;
@@ -112,9 +114,14 @@ final class RecoveryCoordinator {
         return firstAdoption;
     }
 
-    /** Runs a recovery if the map says that one is unfinished. */
+    /** Records the epoch of a running node's map. If it is above the cluster's, it is abandoned, and a recovery passes it. */
+    void recordCallerEpoch(long epoch) {
+        highestCallerEpoch = Math.max(highestCallerEpoch, epoch);
+    }
+
+    /** Runs a recovery if the map says that one is unfinished, or a caller has a higher epoch. */
     void resumeRecovery() {
-        if (!mapSupplier.get().recovery().isServing()) {
+        if (!isServingHighestEpoch(mapSupplier.get().recovery())) {
             startRecovery();
         }
     }
@@ -179,27 +186,36 @@ final class RecoveryCoordinator {
                 });
     }
 
+    private boolean isServingHighestEpoch(Recovery recovery) {
+        return recovery.isServing() && recovery.epoch() >= highestCallerEpoch;
+    }
+
     private boolean isServing(Map<Integer, Report> reports) {
         Recovery recovery = mapSupplier.get().recovery();
-        return recovery.isServing()
+        return isServingHighestEpoch(recovery)
                 && reports.values().stream()
                         .allMatch(report -> report.epoch() == recovery.epoch() && report.status() == Status.SERVING);
     }
 
+    /** Disks that have returned to copies lack the epochs of the abandoned history. Only the wall clock and the running nodes have them. */
     private long chooseEpoch(Map<Integer, Report> reports) {
         Recovery recovery = mapSupplier.get().recovery();
-        long highestEpoch = reports.values().stream()
-                .mapToLong(Report::epoch)
-                .reduce(Math.max(recovery.epoch(), recovery.baseEpoch()), Math::max);
+        long highestEpoch = LongStream.concat(
+                        reports.values().stream().mapToLong(Report::epoch),
+                        LongStream.of(recovery.epoch(), recovery.baseEpoch(), highestCallerEpoch))
+                .reduce(Recovery.getClockEpoch(runtime.getEpochMillis()), Math::max);
         return Recovery.createNextEpoch(highestEpoch, loop.getRandom().nextLong());
     }
 
     /** Asks for the stored maps again, because the nodes that elected the leaders may have started since. */
     private CompletableFuture<Void> runEpoch(Map<Integer, Report> probes) {
-        long epoch = chooseEpoch(probes);
         return adoptStoredMaps()
                 .thenCompose(_ -> mapUpdater.apply(map -> RecoveryRules.placeVoters(map, probes)))
-                .thenCompose(_ -> setPhase(epoch, Recovery.Phase.CHECKING))
+                .thenCompose(_ -> enterEpoch(chooseEpoch(probes)));
+    }
+
+    private CompletableFuture<Void> enterEpoch(long epoch) {
+        return setPhase(epoch, Recovery.Phase.CHECKING)
                 .thenCompose(_ -> IndexEvidence.collectPositions(runtime, view, mapSupplier.get()))
                 .thenCompose(evidence -> suspendPartitions(epoch, evidence))
                 .thenCompose(survey -> mapUpdater

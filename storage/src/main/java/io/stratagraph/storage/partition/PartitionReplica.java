@@ -1,5 +1,6 @@
 package io.stratagraph.storage.partition;
 
+import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.cluster.RecoveryMethods;
 import io.stratagraph.protocol.storage.LabelCounts;
@@ -181,6 +182,12 @@ final class PartitionReplica implements StateMachine {
     @Override
     public boolean defersResume() {
         return true;
+    }
+
+    /** A metadata partition that has lost a split assigns the ids of its targets again. */
+    @Override
+    public boolean mayReuseGroupId() {
+        return context.view().getMap().slots().hasState(keys.partition(), SlotTable.State.INCOMING);
     }
 
     @Override

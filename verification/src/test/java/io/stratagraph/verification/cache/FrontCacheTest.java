@@ -211,6 +211,41 @@ class FrontCacheTest {
         assertThat(reader.view().getLatestTimestamp()).isLessThan(maxFloor);
     }
 
+    /** The clocks are set back, and the front servers are silent during the recovery, so its epoch is below theirs. */
+    @Test
+    void cachesAgainAfterRestoredDisksContinueWithALowerEpoch() {
+        startCluster();
+        List<ClusterNode> nodes = cluster.getNodes(NodeRole.STORAGE);
+        List<SimulatedNode.DiskImage> images =
+                nodes.stream().map(node -> node.getMachine().captureDisk()).toList();
+        simulation.runFor(Duration.ofMinutes(1));
+        nodes.forEach(node -> node.getMachine().crash());
+        nodes.forEach(ClusterNode::start);
+        simulation.runFor(Duration.ofSeconds(6));
+        warmUp(readValue(vertex));
+
+        List<SimulatedNode> otherMachines = cluster.getNodes().stream()
+                .filter(node -> !nodes.contains(node))
+                .map(ClusterNode::getMachine)
+                .toList();
+        otherMachines.forEach(SimulatedNode::pause);
+        for (int index = 0; index < nodes.size(); index++) {
+            nodes.get(index).getMachine().crash();
+            nodes.get(index).getMachine().restoreDisk(images.get(index));
+            nodes.get(index).getMachine().setWallClockError(Duration.ofHours(-1));
+        }
+        nodes.forEach(ClusterNode::start);
+        simulation.runFor(Duration.ofSeconds(6));
+        otherMachines.forEach(SimulatedNode::resume);
+        simulation.runFor(Duration.ofSeconds(6));
+        setValue(vertex, 1L);
+        for (int count = 0; count < 5; count++) {
+            warmUp(readValue(vertex));
+        }
+
+        assertThat(readFromCache(readValue(vertex))).isEqualTo(1L);
+    }
+
     @Test
     void frequentHitsWaitForNoSync() {
         startCluster();

@@ -102,6 +102,11 @@ final class SplitCluster {
         return simulation.await(startSplit(partition));
     }
 
+    void stopFronts() {
+        front.node.kill();
+        operator.node.kill();
+    }
+
     HeldMessages holdStep(Step step) {
         return cluster.hold(step.getMethod(), message -> message.isRequest() && step.matchesCall(message));
     }
