@@ -39,7 +39,7 @@ final class BackupCreateCommand implements Callable<Integer> {
         BackupManifest manifest = new ResumableOutput(path)
                 .runJob(job.openConnection(output), "backup create", resumes, (snapshot, files) -> {
                     cursor = snapshot.findFeedCursor();
-                    return BackupWriter.writeBackup(snapshot, files);
+                    return BackupWriter.writeBackup(snapshot, snapshot.getSession(), files);
                 });
         BackupSummary.print(output, "Saved", path, manifest, cursor, startNanos);
         return 0;

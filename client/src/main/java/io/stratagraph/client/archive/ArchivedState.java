@@ -54,7 +54,7 @@ public record ArchivedState(
             throws IOException, InterruptedException {
         ChangeArchive archive = point == null ? ChangeArchive.tryOpen(backup) : ChangeArchive.open(backup);
         if (archive == null) {
-            return new ArchivedState(backup, backup.verify(), backup.computeDigest(), null);
+            return new ArchivedState(backup, backup.verify(), backup.getDigest(), null);
         }
         Position end = point == null ? archive.findEnd() : null;
         RestorePoint target = point == null

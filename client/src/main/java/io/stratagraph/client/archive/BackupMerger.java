@@ -5,7 +5,7 @@ import io.stratagraph.client.backup.BackupDirectory;
 import io.stratagraph.client.backup.BackupManifest;
 import io.stratagraph.client.backup.BlockFile;
 import io.stratagraph.client.files.GzipFileStream;
-import io.stratagraph.client.files.LocalLocation;
+import io.stratagraph.model.codec.ByteWriter;
 import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeRecord;
@@ -18,22 +18,27 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.stream.Gatherers;
 
 /**
  * Merges a backup and later mutations into the data files of another backup, in bounded memory: both are divided into buckets by
  * element, and each bucket is applied to an {@link ElementTable}. A bucket that proves too large is divided again.
  */
 final class BackupMerger implements Closeable {
-    static final long DEFAULT_TABLE_BYTES = 128 << 20;
+    static final long DEFAULT_TABLE_BYTES =
+            Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 4);
 
     private static final int MAX_THREAD_COUNT = 8;
     private static final int ELEMENTS_PER_BUCKET = 100_000;
     private static final int BLOCK_ELEMENT_COUNT = 2_000;
+
+    /** A block becomes one batch, and the loader holds many. */
+    private static final int FULL_BLOCK_BYTES = 1 << 20;
 
     /** The most heap that a byte of a compressed bucket takes in a table, for ordinary elements. */
     private static final int EXPANSION_FACTOR = 32;
@@ -109,7 +114,7 @@ final class BackupMerger implements Closeable {
     }
 
     BackupDirectory getOutput() {
-        return new BackupDirectory(new LocalLocation(directory));
+        return BackupDirectory.wrapTemporaryFiles(directory);
     }
 
     private BlockFile.Writer createDataFile(ElementKind kind, int partition) throws IOException {
@@ -134,8 +139,8 @@ final class BackupMerger implements Closeable {
             return depth == MAX_DEPTH || !table.exceedsSize(maxTableBytes);
         });
         if (fitsTable) {
-            writeBlocks(vertexFile, BackupMethods.VERTICES_CODEC, table.getVertices());
-            writeBlocks(edgeFile, BackupMethods.EDGES_CODEC, table.getEdges());
+            writeBlocks(vertexFile, VertexRecord.CODEC, BackupMethods.VERTICES_CODEC, table.getVertices());
+            writeBlocks(edgeFile, EdgeRecord.CODEC, BackupMethods.EDGES_CODEC, table.getEdges());
             vertexCount.add(table.getVertices().size());
             edgeCount.add(table.getEdges().size());
         }
@@ -154,12 +159,21 @@ final class BackupMerger implements Closeable {
         }
     }
 
-    private static <T> void writeBlocks(BlockFile.Writer file, Codec<List<T>> codec, Collection<T> elements)
+    private static <T> void writeBlocks(
+            BlockFile.Writer file, Codec<T> elementCodec, Codec<List<T>> blockCodec, Collection<T> elements)
             throws IOException {
-        for (List<T> block : elements.stream()
-                .gather(Gatherers.windowFixed(BLOCK_ELEMENT_COUNT))
-                .toList()) {
-            file.writeBlock(codec.toBytes(block));
+        List<T> block = new ArrayList<>();
+        ByteWriter encodedElements = new ByteWriter();
+        for (Iterator<T> remaining = elements.iterator(); remaining.hasNext(); ) {
+            block.add(remaining.next());
+            elementCodec.encode(encodedElements, block.getLast());
+            if (block.size() == BLOCK_ELEMENT_COUNT
+                    || encodedElements.getSize() >= FULL_BLOCK_BYTES
+                    || !remaining.hasNext()) {
+                file.writeBlock(blockCodec.toBytes(block));
+                block.clear();
+                encodedElements.truncate(0);
+            }
         }
     }
 

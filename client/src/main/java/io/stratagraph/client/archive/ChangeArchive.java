@@ -3,6 +3,7 @@ package io.stratagraph.client.archive;
 import io.stratagraph.client.backup.BackupDirectory;
 import io.stratagraph.client.backup.FeedStart;
 import io.stratagraph.client.files.Location;
+import io.stratagraph.client.snapshot.Checksums;
 import io.stratagraph.model.CommandException;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.Version;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * ranges may overlap. The file {@value #HEAD_NAME} has a cursor that they have reached, which reveals missing last segments.
  */
 public final class ChangeArchive {
-    private static final String HEAD_NAME = "changes.cursor";
+    private static final String HEAD_NAME = BackupDirectory.CHANGES_HEAD_NAME;
     private static final String SEGMENTS_NAME = "changes";
     private static final Pattern SEGMENT_NAME = Pattern.compile("([0-7][0-9a-f]{47})-([0-7][0-9a-f]{47})\\.gz");
 
@@ -59,9 +60,9 @@ public final class ChangeArchive {
     private final String backupDigest;
     private final Position start;
 
-    private ChangeArchive(BackupDirectory backup, FeedStart feedStart) {
+    private ChangeArchive(BackupDirectory backup, FeedStart feedStart) throws IOException {
         this.backup = backup;
-        this.backupDigest = backup.computeDigest();
+        this.backupDigest = backup.getDigest();
         this.start = new Position(FeedCursor.parse(feedStart.cursor()), feedStart.epochMillis());
     }
 
@@ -76,7 +77,7 @@ public final class ChangeArchive {
         if (archive == null) {
             throw new CommandException(
                     "The backup in directory=%s holds only its snapshot, because the change feed was off. Add `change_feed: {retention: 24h}` to the schema, and create a new backup"
-                            .formatted(backup.location()));
+                            .formatted(backup.getLocation()));
         }
         return archive;
     }
@@ -142,21 +143,28 @@ public final class ChangeArchive {
 
     /** Precedes the first append, so that segments never exist without the head. */
     void createHead() throws IOException {
-        if (!backup.location().resolve(HEAD_NAME).isFile()) {
-            backup.location().resolve(SEGMENTS_NAME).createDirectory();
+        backup.checkUnchanged();
+        if (!backup.getLocation().resolve(HEAD_NAME).isFile()) {
+            backup.getLocation().resolve(SEGMENTS_NAME).createDirectory();
             writeHead(start.cursor());
         }
     }
 
+    /**
+     * Throws if the directory holds another backup. A segment that passes the test and is written late ends before the snapshot of the
+     * cluster's next backup, whose chain therefore omits it.
+     */
     void appendSegment(Segment segment) throws IOException {
-        backup.location()
-                .resolve(new Range(segment.start(), segment.end()).getFileName())
-                .replaceFile(segment.toBytes());
+        byte[] content = segment.toBytes();
+        Location file = backup.getLocation().resolve(new Range(segment.start(), segment.end()).getFileName());
+        backup.checkUnchanged();
+        file.replaceFile(content);
+        Checksums.checkWrittenContent(file, content);
         writeHead(segment.end());
     }
 
     private void writeHead(FeedCursor cursor) throws IOException {
-        backup.location().resolve(HEAD_NAME).replaceFile(cursor.toString().getBytes(StandardCharsets.US_ASCII));
+        backup.getLocation().resolve(HEAD_NAME).replaceFile(cursor.toString().getBytes(StandardCharsets.US_ASCII));
     }
 
     private Chain findChain() throws IOException {
@@ -170,22 +178,24 @@ public final class ChangeArchive {
         Position end = start;
         for (Range range : ranges) {
             if (end.precedesVersion(range.start().version())) {
-                return new Chain(chain, createGapError(end));
+                return new Chain(chain, createGapError(end, range.getFileName()));
             }
             if (end.precedesVersion(range.end().version())) {
                 chain.add(range);
                 end = new Position(range.end(), 0);
             }
         }
-        return new Chain(chain, head != null && end.precedesVersion(head.version()) ? createGapError(end) : null);
+        return new Chain(
+                chain, head != null && end.precedesVersion(head.version()) ? createGapError(end, HEAD_NAME) : null);
     }
 
-    private CommandException createGapError(Position end) {
-        return backup.createDamageError("%s/%s-*.gz is missing".formatted(SEGMENTS_NAME, end.cursor()));
+    private CommandException createGapError(Position end, String laterFileName) {
+        return backup.createDamageError(
+                "%s/%s-*.gz is missing, which %s requires".formatted(SEGMENTS_NAME, end.cursor(), laterFileName));
     }
 
     private List<Range> listRanges() throws IOException {
-        Location directory = backup.location().resolve(SEGMENTS_NAME);
+        Location directory = backup.getLocation().resolve(SEGMENTS_NAME);
         List<Location> files = directory.isDirectory() ? directory.listEntries() : List.of();
         return files.stream()
                 .map(file -> SEGMENT_NAME.matcher(file.getName()))
@@ -196,7 +206,7 @@ public final class ChangeArchive {
     }
 
     private @Nullable FeedCursor findHead() throws IOException {
-        Location file = backup.location().resolve(HEAD_NAME);
+        Location file = backup.getLocation().resolve(HEAD_NAME);
         try {
             return FeedCursor.parse(new String(file.readBytes(), StandardCharsets.US_ASCII));
         } catch (NoSuchFileException _) {
@@ -207,7 +217,7 @@ public final class ChangeArchive {
     }
 
     private Segment readSegment(Range range) throws IOException {
-        byte[] file = backup.location().resolve(range.getFileName()).readBytes();
+        byte[] file = backup.getLocation().resolve(range.getFileName()).readBytes();
         Segment segment;
         try {
             segment = Segment.fromBytes(file);
@@ -215,7 +225,8 @@ public final class ChangeArchive {
             throw backup.createDamageError(range.getFileName() + " cannot be read: " + e.getMessage());
         }
         if (!segment.backupDigest().equals(backupDigest) || !range.equals(new Range(segment.start(), segment.end()))) {
-            throw backup.createDamageError(range.getFileName() + " has the content of another file");
+            throw backup.createDamageError(range.getFileName()
+                    + " has the content of another file, or belongs to a backup with another SHA256SUMS");
         }
         return segment;
     }

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The vertices and edges that result from mutations, in the order of their creation. */
 final class ElementTable {
@@ -19,7 +20,7 @@ final class ElementTable {
 
     private final Map<ElementId, VertexRecord> vertices = new LinkedHashMap<>();
     private final Map<EdgeKey, EdgeRecord> edges = new LinkedHashMap<>();
-    private long addedBytes;
+    private long heapBytes;
 
     /** Returns false for what a restore derives again: claims, incoming edge halves, and the marks of drops. */
     static boolean changesElement(Mutation mutation) {
@@ -45,38 +46,46 @@ final class ElementTable {
 
     /** An element may be absent, since a backup omits a vertex whose drop has begun. */
     void applyMutation(Mutation mutation, int encodedByteCount) {
-        boolean isAddition = switch (mutation) {
-            case Mutation.CreateVertex(VertexRecord vertex) -> vertices.put(vertex.id(), vertex) == null;
-            case Mutation.AddEdge(Direction _, EdgeRecord edge) -> edges.put(edge.key(), edge) == null;
-            case Mutation.SetProperty write -> setProperty(write);
+        switch (mutation) {
+            case Mutation.CreateVertex(VertexRecord vertex) -> {
+                VertexRecord replaced = vertices.put(vertex.id(), vertex);
+                countGrowth(encodedByteCount, replaced == null ? null : new Mutation.CreateVertex(replaced));
+            }
+            case Mutation.AddEdge(Direction half, EdgeRecord edge) -> {
+                EdgeRecord replaced = edges.put(edge.key(), edge);
+                countGrowth(encodedByteCount, replaced == null ? null : new Mutation.AddEdge(half, replaced));
+            }
+            case Mutation.SetProperty write -> setProperty(write, encodedByteCount);
             default -> {
                 Object key = getElementKey(mutation);
                 (key instanceof EdgeKey ? edges : vertices).remove(key);
-                yield false;
             }
-        };
-        addedBytes += isAddition ? encodedByteCount + OVERHEAD_BYTES : 0;
+        }
     }
 
-    /** Returns whether the key is new. */
-    private boolean setProperty(Mutation.SetProperty write) {
+    private void setProperty(Mutation.SetProperty write, int encodedByteCount) {
         VertexRecord vertex = vertices.get(write.vertex());
         if (vertex == null) {
-            return false;
+            return;
         }
         Map<String, List<PropertyValue>> properties = new LinkedHashMap<>(vertex.properties());
-        if (write.values().isEmpty()) {
-            properties.remove(write.key());
-        } else {
-            properties.put(write.key(), write.values());
-        }
+        List<PropertyValue> replaced =
+                write.values().isEmpty() ? properties.remove(write.key()) : properties.put(write.key(), write.values());
         vertices.put(vertex.id(), new VertexRecord(vertex.id(), vertex.label(), properties));
-        return properties.size() > vertex.properties().size();
+        countGrowth(
+                encodedByteCount,
+                replaced == null ? null : new Mutation.SetProperty(write.vertex(), write.key(), replaced));
+    }
+
+    /** {@code replaced} would write the content that the new bytes replace, and is null if there was none. */
+    private void countGrowth(int encodedByteCount, @Nullable Mutation replaced) {
+        heapBytes += encodedByteCount
+                + (replaced == null ? OVERHEAD_BYTES : -MutationBuckets.CODEC.toBytes(replaced).length);
     }
 
     /** Returns whether the table may take more than {@code maxBytes}, and has elements that could be kept apart. */
     boolean exceedsSize(long maxBytes) {
-        return addedBytes > maxBytes && vertices.size() + edges.size() > 1;
+        return heapBytes > maxBytes && vertices.size() + edges.size() > 1;
     }
 
     Collection<VertexRecord> getVertices() {

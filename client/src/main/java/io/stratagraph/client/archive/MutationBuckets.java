@@ -2,7 +2,6 @@ package io.stratagraph.client.archive;
 
 import io.stratagraph.client.backup.BlockFile;
 import io.stratagraph.client.files.GzipFileStream;
-import io.stratagraph.client.files.LocalLocation;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.Slots;
 import io.stratagraph.model.codec.ByteReader;
@@ -24,7 +23,7 @@ final class MutationBuckets implements Closeable {
     static final int MAX_BUCKET_COUNT = 256;
 
     private static final int BLOCK_BYTES = 32 << 10;
-    private static final Codec<Mutation> CODEC = Codecs.forType(Mutation.class);
+    static final Codec<Mutation> CODEC = Codecs.forType(Mutation.class);
 
     /** Receives the mutations of a bucket, and returns false to stop. */
     interface Visitor {
@@ -90,7 +89,7 @@ final class MutationBuckets implements Closeable {
 
     /** Returns false if {@code visitor} has stopped the read. */
     static boolean readBucket(Path file, Visitor visitor) throws IOException {
-        try (BlockFile.Reader blocks = new BlockFile.Reader(new LocalLocation(file))) {
+        try (BlockFile.Reader blocks = new BlockFile.Reader(Files.newInputStream(file))) {
             for (byte[] block = blocks.readBlock(); block != null; block = blocks.readBlock()) {
                 for (ByteReader reader = new ByteReader(block); reader.hasRemaining(); ) {
                     int offset = reader.getPosition();

@@ -18,6 +18,9 @@ public record BackupManifest(
         SchemaSpec schema) {
     public static final int FORMAT_VERSION = 1;
 
+    /** The same layout, for a backup that has a {@link FeedStart}. A release that would ignore its changes refuses it. */
+    public static final int FEED_FORMAT_VERSION = 2;
+
     public BackupManifest withSchema(SchemaSpec newSchema) {
         return new BackupManifest(formatVersion, snapshotTimestamp, partitionCount, vertexCount, edgeCount, newSchema);
     }

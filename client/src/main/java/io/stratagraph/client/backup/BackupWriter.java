@@ -1,6 +1,5 @@
 package io.stratagraph.client.backup;
 
-import io.stratagraph.client.snapshot.ClusterSnapshot;
 import io.stratagraph.client.snapshot.OutputDirectory;
 import io.stratagraph.client.snapshot.OutputDirectory.WrittenFiles;
 import io.stratagraph.client.snapshot.SnapshotSource;
@@ -18,20 +17,19 @@ import java.util.stream.Stream;
 public final class BackupWriter {
     private BackupWriter() {}
 
-    public static BackupManifest writeBackup(ClusterSnapshot snapshot, OutputDirectory output)
+    public static BackupManifest writeBackup(SnapshotSource snapshot, Session session, OutputDirectory output)
             throws IOException, InterruptedException {
         WrittenFiles vertices =
                 writeDataFiles(snapshot, output, ElementKind.VERTICES, new BackupMethods.Vertices(List.of(), null));
         WrittenFiles edges = writeDataFiles(snapshot, output, ElementKind.EDGES, new BackupMethods.Edges(List.of()));
-        Session session = snapshot.getSession();
+        FeedCursor cursor = session.cursor();
         BackupManifest manifest = new BackupManifest(
-                BackupManifest.FORMAT_VERSION,
+                cursor == null ? BackupManifest.FORMAT_VERSION : BackupManifest.FEED_FORMAT_VERSION,
                 session.snapshot().timestamp(),
                 session.snapshot().holders().size(),
                 vertices.recordCount(),
                 edges.recordCount(),
                 session.schema().withFeed(null));
-        FeedCursor cursor = session.cursor();
         BackupDirectory.complete(
                 output,
                 manifest,

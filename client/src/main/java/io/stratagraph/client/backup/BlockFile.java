@@ -1,12 +1,13 @@
 package io.stratagraph.client.backup;
 
-import io.stratagraph.client.files.Location;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
 /** A data file of a backup: a gzip stream of blocks, each after its 4-byte length, and then a length of 0. */
@@ -42,13 +43,16 @@ public final class BlockFile {
     public static final class Reader implements AutoCloseable {
         private final DataInputStream input;
 
-        public Reader(Location file) throws IOException {
-            input = new DataInputStream(new BufferedInputStream(new GZIPInputStream(file.openInput(), BUFFER_BYTES)));
+        public Reader(InputStream gzipFile) throws IOException {
+            input = new DataInputStream(new BufferedInputStream(new GZIPInputStream(gzipFile, BUFFER_BYTES)));
         }
 
-        /** Returns null after the last block. */
+        /** Returns null after the last block, once the checksum of the gzip stream has matched. */
         public byte @Nullable [] readBlock() throws IOException {
             int length = input.readInt();
+            if (length < 0 || (length == 0 && input.read() >= 0)) {
+                throw new ZipException("invalid block length=" + length);
+            }
             return length == 0 ? null : input.readNBytes(length);
         }
 

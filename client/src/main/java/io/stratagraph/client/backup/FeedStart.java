@@ -1,7 +1,7 @@
 package io.stratagraph.client.backup;
 
 /**
- * The content of a backup's {@code feed.json}. It is not part of the manifest, because release 0.3.0 refuses unknown fields there.
+ * The content of a backup's {@code feed.json}.
  *
  * @param cursor where the change feed continues the snapshot
  * @param epochMillis the time of the snapshot. Release 0.4.0 wrote one up to some seconds later

@@ -51,10 +51,10 @@ public final class SnapshotImporter {
         private final ElementKind kind;
         private List<? extends LoadRow> rows = List.of();
 
-        BatchReader(Location file, ElementKind kind) throws IOException {
-            this.file = file;
+        BatchReader(BackupDirectory directory, ElementKind kind, int partition) throws IOException {
+            this.file = directory.getDataFile(kind, partition);
             this.kind = kind;
-            this.blocks = new BlockFile.Reader(file);
+            this.blocks = directory.openDataFile(kind, partition);
         }
 
         /** Returns an empty list at the end of the file. */
@@ -131,7 +131,7 @@ public final class SnapshotImporter {
         }
         new BackupDuplicates(directory, manifest).checkViolations(violations);
         for (RestoreRequests.Violation violation : violations) {
-            loader.submit(new Batch(directory.location(), List.of(violation.row()), getProgress()));
+            loader.submit(new Batch(directory.getLocation(), List.of(violation.row()), getProgress()));
         }
         awaitBatches();
     }
@@ -155,7 +155,7 @@ public final class SnapshotImporter {
         try {
             while (nextPartition < manifest.partitionCount() || !readers.isEmpty()) {
                 while (nextPartition < manifest.partitionCount() && readers.size() < MAX_OPEN_FILE_COUNT) {
-                    readers.addLast(new BatchReader(directory.getDataFile(kind, nextPartition++), kind));
+                    readers.addLast(new BatchReader(directory, kind, nextPartition++));
                 }
                 BatchReader reader = readers.getFirst();
                 List<? extends LoadRow> rows = reader.readBatch();

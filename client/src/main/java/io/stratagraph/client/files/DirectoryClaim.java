@@ -13,8 +13,14 @@ public interface DirectoryClaim {
     /** Replaces the file atomically and durably. */
     void writeFile(String path, byte[] content) throws IOException;
 
+    /** Returns whether a revoked claim can still make one deletion that it had begun. */
+    boolean allowsLateDeletion();
+
     /** Deletes a file, or the marker of another claim. */
     void deleteEntry(String path) throws IOException;
+
+    /** Makes the writes fail that other claims have begun, once their markers are deleted. */
+    void cancelPendingWrites() throws IOException;
 
     void syncDirectory() throws IOException;
 

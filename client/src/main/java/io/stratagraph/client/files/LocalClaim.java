@@ -48,9 +48,18 @@ record LocalClaim(Path directory, Path stagingDirectory) implements DirectoryCla
     }
 
     @Override
+    public boolean allowsLateDeletion() {
+        return false;
+    }
+
+    @Override
     public void deleteEntry(String path) throws IOException {
         PathUtils.delete(Files.move(directory.resolve(path), generateStagedPath(), StandardCopyOption.ATOMIC_MOVE));
     }
+
+    /** An open file of another claim is replaced or deleted, and never written in place. */
+    @Override
+    public void cancelPendingWrites() {}
 
     @Override
     public void syncDirectory() throws IOException {

@@ -18,6 +18,11 @@ public sealed interface Location permits LocalLocation, S3Location {
     /** Returns false for a link without a target. */
     boolean exists() throws IOException;
 
+    /** Returns whether this entry of a listing is neither a file nor a directory, as a link without a target is. */
+    default boolean isBrokenEntry() throws IOException {
+        return !exists();
+    }
+
     long getSize() throws IOException;
 
     /** Returns the entries of this directory, sorted by name. */

@@ -2,12 +2,19 @@ package io.stratagraph.client.files;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.NoSuchFileException;
+import java.util.UUID;
 
 /**
- * S3 cannot make one object's change depend on another object, so each change tests the marker just before. A process that stalls between
- * the two can still make that one change, which the checksums of a backup then reveal.
+ * S3 cannot make one object's change depend on another object, but any client can abort a multipart upload. So each file is such an upload,
+ * which is recorded beside the marker before the marker is tested. A process that deletes the marker and then aborts the recorded uploads has
+ * revoked every write. A deletion can still be late, so callers delete only names that nobody writes again.
  */
-record S3Claim(S3Location directory, S3Location marker) implements DirectoryClaim {
+record S3Claim(S3Location directory, S3Location markerDirectory, S3Location marker) implements DirectoryClaim {
+    /** {@code load} skips a name with a leading period. */
+    private static final String UPLOAD_RECORD_PREFIX = ".upload-";
+
     @Override
     public boolean isRevoked() throws IOException {
         return !marker.isFile();
@@ -19,15 +26,45 @@ record S3Claim(S3Location directory, S3Location marker) implements DirectoryClai
         }
     }
 
+    /** Returns the record, which has a line each for {@code uploadId} and {@code path}. */
+    S3Location recordUpload(String uploadId, String path) throws IOException {
+        S3Location record = markerDirectory.resolve(UPLOAD_RECORD_PREFIX + UUID.randomUUID());
+        record.replaceFile((uploadId + "\n" + path).getBytes(StandardCharsets.UTF_8));
+        return record;
+    }
+
+    @Override
+    public void cancelPendingWrites() throws IOException {
+        for (Location record : markerDirectory.listEntries()) {
+            if (record.getName().startsWith(UPLOAD_RECORD_PREFIX)) {
+                try {
+                    String[] lines = new String(record.readBytes(), StandardCharsets.UTF_8).split("\n", 2);
+                    if (lines.length != 2) {
+                        throw new IOException(record + " is damaged; stop all other commands, and delete it");
+                    }
+                    S3Upload.abortUpload(directory.resolve(lines[1]), lines[0]);
+                } catch (NoSuchFileException _) {
+                    // Its writer has ended the upload.
+                }
+            }
+        }
+    }
+
     @Override
     public OutputStream createFile(String path) {
-        return new S3Upload(directory.resolve(path), this);
+        return new S3Upload(this, path);
     }
 
     @Override
     public void writeFile(String path, byte[] content) throws IOException {
-        checkMarker();
-        directory.resolve(path).replaceFile(content);
+        try (OutputStream file = createFile(path)) {
+            file.write(content);
+        }
+    }
+
+    @Override
+    public boolean allowsLateDeletion() {
+        return true;
     }
 
     @Override

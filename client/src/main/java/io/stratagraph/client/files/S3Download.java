@@ -3,6 +3,7 @@ package io.stratagraph.client.files;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import software.amazon.awssdk.core.async.AsyncResponseTransformer;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 
 /** Reads one version of an object in whole ranges, which the SDK can retry. One long response would time out while its reader waits. */
@@ -43,10 +44,12 @@ final class S3Download extends InputStream {
             long end = Math.min(
                     metadata.contentLength(),
                     fetchedBytes + Math.clamp(3 * fetchedBytes, FIRST_RANGE_BYTES, MAX_RANGE_BYTES));
-            byte[] bytes = file.call(client -> client.getObjectAsBytes(request -> request.bucket(file.bucket)
-                            .key(file.key)
-                            .ifMatch(metadata.eTag())
-                            .range("bytes=%d-%d".formatted(fetchedBytes, end - 1))))
+            byte[] bytes = file.call(client -> client.getObject(
+                            request -> request.bucket(file.bucket)
+                                    .key(file.key)
+                                    .ifMatch(metadata.eTag())
+                                    .range("bytes=%d-%d".formatted(fetchedBytes, end - 1)),
+                            AsyncResponseTransformer.toBytes()))
                     .asByteArrayUnsafe();
             if (bytes.length != end - fetchedBytes) {
                 throw new IOException("%s: the server returned byteCount=%d for the range from %d to %d"

@@ -3,62 +3,42 @@ package io.stratagraph.client.files;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
-import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.ResponseBytes;
+import software.amazon.awssdk.core.async.AsyncResponseTransformer;
 import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.HttpStatusCode;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
-import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3AsyncClient;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** An object of S3, or the prefix of those below it. The SDK takes the endpoint, the region and the credentials from its usual sources. */
 public final class S3Location implements Location {
     private static final Pattern URL = Pattern.compile("(?is)s3://(?<bucket>[a-z0-9._-]+)(/(?<key>.*))?");
 
-    /** Shared by all locations below one URL, and opened by the first call. */
-    private static final class Connection {
-        private @Nullable S3Client client;
-
-        /** Servers other than Amazon's lack host names for buckets, and often the newer checksums and their chunked encoding. */
-        synchronized S3Client getClient() {
-            if (client == null) {
-                boolean hasOwnEndpoint = Stream.of(
-                                System.getenv("AWS_ENDPOINT_URL"),
-                                System.getenv("AWS_ENDPOINT_URL_S3"),
-                                System.getProperty("aws.endpointUrl"))
-                        .anyMatch(endpoint -> endpoint != null);
-                client = S3Client.builder()
-                        .httpClientBuilder(UrlConnectionHttpClient.builder())
-                        .forcePathStyle(hasOwnEndpoint)
-                        .serviceConfiguration(options -> options.chunkedEncodingEnabled(false))
-                        .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-                        .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-                        .build();
-            }
-            return client;
-        }
-    }
-
-    private final Connection connection;
+    private final S3Connection connection;
     final String bucket;
 
     /** Ends with a slash, or is empty, if this location can only be a directory. */
     final String key;
 
-    private S3Location(Connection connection, String bucket, String key) {
+    private S3Location(S3Connection connection, String bucket, String key) {
         this.connection = connection;
         this.bucket = bucket;
         this.key = key;
@@ -69,16 +49,20 @@ public final class S3Location implements Location {
         Matcher parts = URL.matcher(url);
         return parts.matches()
                 ? new S3Location(
-                        new Connection(), parts.group("bucket"), parts.group("key") == null ? "" : parts.group("key"))
+                        new S3Connection(), parts.group("bucket"), parts.group("key") == null ? "" : parts.group("key"))
                 : null;
     }
 
     /** Runs {@code request}, which the SDK has already retried if it fails. */
-    <R> R call(Function<S3Client, R> request) throws IOException {
+    <R> R call(Function<S3AsyncClient, CompletableFuture<R>> request) throws IOException {
         try {
-            return request.apply(connection.getClient());
-        } catch (SdkException e) {
-            throw new IOException(this + ": " + e.getMessage(), e);
+            return request.apply(connection.getClient()).get();
+        } catch (ExecutionException | SdkException e) {
+            Throwable failure = e instanceof ExecutionException ? Objects.requireNonNull(e.getCause()) : e;
+            throw new IOException(this + ": " + failure.getMessage(), failure);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException(this + ": the request was interrupted", e);
         }
     }
 
@@ -106,7 +90,7 @@ public final class S3Location implements Location {
                         client.headObject(request -> request.bucket(bucket).key(key)));
     }
 
-    private <R> @Nullable R callUnlessMissing(Function<S3Client, R> request) throws IOException {
+    <R> @Nullable R callUnlessMissing(Function<S3AsyncClient, CompletableFuture<R>> request) throws IOException {
         try {
             return call(request);
         } catch (IOException e) {
@@ -133,9 +117,7 @@ public final class S3Location implements Location {
 
     @Override
     public boolean isDirectory() throws IOException {
-        ListObjectsV2Response page = call(client -> client.listObjectsV2(request ->
-                request.bucket(bucket).prefix(getPrefix()).delimiter("/").maxKeys(1)));
-        return !page.contents().isEmpty() || !page.commonPrefixes().isEmpty();
+        return !listKeys(true).isEmpty();
     }
 
     @Override
@@ -150,21 +132,40 @@ public final class S3Location implements Location {
 
     @Override
     public List<Location> listEntries() throws IOException {
-        List<String> keys = call(client -> {
-            List<String> listed = new ArrayList<>();
-            for (ListObjectsV2Response page : client.listObjectsV2Paginator(
-                    request -> request.bucket(bucket).prefix(getPrefix()).delimiter("/"))) {
-                page.contents().stream().map(S3Object::key).forEach(listed::add);
-                page.commonPrefixes().stream().map(CommonPrefix::prefix).forEach(listed::add);
-            }
-            return listed;
-        });
         // Consoles store an empty object under the prefix itself.
-        return keys.stream()
+        return listKeys(false).stream()
                 .filter(entry -> !entry.equals(getPrefix()))
                 .<Location>map(entry -> new S3Location(connection, bucket, entry))
                 .sorted(Comparator.comparing(Location::getName))
                 .toList();
+    }
+
+    /** A page before the last may be empty, and some servers repeat the common prefixes on each page. */
+    private Set<String> listKeys(boolean stopsAtFirstKey) throws IOException {
+        Set<String> keys = new HashSet<>();
+        ListObjectsV2Request.Builder request = ListObjectsV2Request.builder()
+                .bucket(bucket)
+                .prefix(getPrefix())
+                .delimiter("/")
+                .maxKeys(stopsAtFirstKey ? 1 : null);
+        while (true) {
+            ListObjectsV2Response page = call(client -> client.listObjectsV2(request.build()));
+            page.contents().stream().map(S3Object::key).forEach(keys::add);
+            page.commonPrefixes().stream().map(CommonPrefix::prefix).forEach(keys::add);
+            if (Boolean.FALSE.equals(page.isTruncated()) || (stopsAtFirstKey && !keys.isEmpty())) {
+                return keys;
+            }
+            if (page.nextContinuationToken() == null) {
+                throw new IOException(this + ": the server's listing is incomplete");
+            }
+            request.continuationToken(page.nextContinuationToken());
+        }
+    }
+
+    /** A listing can show a prefix whose objects were all deleted. */
+    @Override
+    public boolean isBrokenEntry() throws IOException {
+        return !key.equals(getPrefix()) && !exists();
     }
 
     @Override
@@ -175,13 +176,12 @@ public final class S3Location implements Location {
     /** One request reads a whole version of a file that is being replaced. */
     @Override
     public byte[] readBytes() throws IOException {
-        byte[] content = callUnlessMissing(client -> client.getObjectAsBytes(
-                        request -> request.bucket(bucket).key(key))
-                .asByteArrayUnsafe());
+        ResponseBytes<GetObjectResponse> content = callUnlessMissing(client ->
+                client.getObject(request -> request.bucket(bucket).key(key), AsyncResponseTransformer.toBytes()));
         if (content == null) {
             throw new NoSuchFileException(toString());
         }
-        return content;
+        return content.asByteArrayUnsafe();
     }
 
     /** A prefix exists by its objects. */
@@ -190,7 +190,9 @@ public final class S3Location implements Location {
 
     @Override
     public void replaceFile(byte[] content) throws IOException {
-        call(client -> client.putObject(request -> request.bucket(bucket).key(key), RequestBody.fromBytes(content)));
+        call(client -> client.putObject(
+                request -> request.bucket(bucket).key(key).contentMD5(Md5Utils.md5AsBase64(content)),
+                S3Connection.createBody(content)));
     }
 
     void deleteFile() throws IOException {
@@ -200,7 +202,7 @@ public final class S3Location implements Location {
     @Override
     public DirectoryClaim claimDirectory(String marker) throws IOException {
         resolve(marker).replaceFile(new byte[0]);
-        return new S3Claim(this, resolve(marker));
+        return new S3Claim(this, resolve(marker.substring(0, marker.lastIndexOf('/') + 1)), resolve(marker));
     }
 
     @Override

@@ -6,8 +6,8 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** Writes an object of unknown length, which appears when the stream is closed. After a failure it never appears. */
 final class S3Upload extends OutputStream {
@@ -16,13 +16,16 @@ final class S3Upload extends OutputStream {
 
     private final S3Location file;
     private final S3Claim claim;
+    private final String path;
     private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
     private final List<CompletedPart> parts = new ArrayList<>();
     private @Nullable String uploadId;
+    private @Nullable S3Location uploadRecord;
     private boolean hasEnded;
 
-    S3Upload(S3Location file, S3Claim claim) {
-        this.file = file;
+    S3Upload(S3Claim claim, String path) {
+        this.file = claim.directory().resolve(path);
+        this.path = path;
         this.claim = claim;
     }
 
@@ -41,7 +44,7 @@ final class S3Upload extends OutputStream {
             try {
                 uploadPart();
             } catch (IOException e) {
-                throw abortUpload(e);
+                throw abortAfterFailure(e);
             }
         }
     }
@@ -53,7 +56,7 @@ final class S3Upload extends OutputStream {
             try {
                 completeUpload();
             } catch (IOException e) {
-                throw abortUpload(e);
+                throw abortAfterFailure(e);
             }
         }
     }
@@ -63,45 +66,57 @@ final class S3Upload extends OutputStream {
             uploadId = file.call(client -> client.createMultipartUpload(
                             request -> request.bucket(file.bucket).key(file.key)))
                     .uploadId();
+            uploadRecord = claim.recordUpload(uploadId, path);
         }
+        byte[] content = buffer.toByteArray();
         int partNumber = parts.size() + 1;
         String entityTag = file.call(client -> client.uploadPart(
                         request -> request.bucket(file.bucket)
                                 .key(file.key)
                                 .uploadId(uploadId)
-                                .partNumber(partNumber),
-                        RequestBody.fromBytes(buffer.toByteArray())))
+                                .partNumber(partNumber)
+                                .contentMD5(Md5Utils.md5AsBase64(content)),
+                        S3Connection.createBody(content)))
                 .eTag();
         parts.add(CompletedPart.builder().partNumber(partNumber).eTag(entityTag).build());
         buffer.reset();
     }
 
     private void completeUpload() throws IOException {
-        if (uploadId != null && buffer.size() > 0) {
+        if (parts.isEmpty() || buffer.size() > 0) {
             uploadPart();
         }
         claim.checkMarker();
-        if (uploadId == null) {
-            file.replaceFile(buffer.toByteArray());
-        } else {
-            file.call(client -> client.completeMultipartUpload(request -> request.bucket(file.bucket)
-                    .key(file.key)
-                    .uploadId(uploadId)
-                    .multipartUpload(upload -> upload.parts(parts))));
+        file.call(client -> client.completeMultipartUpload(request -> request.bucket(file.bucket)
+                .key(file.key)
+                .uploadId(uploadId)
+                .multipartUpload(upload -> upload.parts(parts))));
+        deleteRecord();
+    }
+
+    private void deleteRecord() throws IOException {
+        if (uploadRecord != null) {
+            uploadRecord.deleteFile();
         }
     }
 
     /** The parts of an upload that is neither completed nor aborted stay billed. */
-    private IOException abortUpload(IOException failure) {
+    private IOException abortAfterFailure(IOException failure) {
         hasEnded = true;
         if (uploadId != null) {
             try {
-                file.call(client -> client.abortMultipartUpload(
-                        request -> request.bucket(file.bucket).key(file.key).uploadId(uploadId)));
+                abortUpload(file, uploadId);
+                deleteRecord();
             } catch (IOException e) {
                 failure.addSuppressed(e);
             }
         }
         return failure;
+    }
+
+    /** Does nothing if the upload has ended. */
+    static void abortUpload(S3Location file, String uploadId) throws IOException {
+        file.callUnlessMissing(client -> client.abortMultipartUpload(
+                request -> request.bucket(file.bucket).key(file.key).uploadId(uploadId)));
     }
 }

@@ -107,7 +107,7 @@ public final class CsvLoader {
                 }
             } else if (path.isDirectory()) {
                 subdirectories.add(path);
-            } else if (!path.exists()) {
+            } else if (path.isBrokenEntry()) {
                 throw new CommandException(path + ": the target of the link does not exist");
             }
         }

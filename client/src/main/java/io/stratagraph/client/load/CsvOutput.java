@@ -22,13 +22,14 @@ public final class CsvOutput implements Closeable {
     private final String namePrefix;
     private final OutputLayout layout;
     private @Nullable CsvWriter file;
-    private int fileCount;
+    private int nextFileNumber;
     private int columnCount;
 
-    public CsvOutput(OutputDirectory directory, String namePrefix, boolean isEdgeFile) {
+    public CsvOutput(OutputDirectory directory, String namePrefix, boolean isEdgeFile) throws IOException {
         this.directory = directory;
         this.namePrefix = namePrefix;
         this.layout = new OutputLayout(isEdgeFile);
+        this.nextFileNumber = directory.findNextFileNumber(namePrefix);
     }
 
     public void writeVertices(List<VertexRecord> vertices) throws IOException {
@@ -42,7 +43,7 @@ public final class CsvOutput implements Closeable {
     private void writeRows(List<@Nullable String[]> rows) throws IOException {
         if (file == null || columnCount < layout.getHeader().size()) {
             close();
-            String name = String.format(Locale.ROOT, "%s-%03d.csv.gz", namePrefix, fileCount++);
+            String name = String.format(Locale.ROOT, "%s-%03d.csv.gz", namePrefix, nextFileNumber++);
             file = CsvWriter.builder()
                     .lineDelimiter(LineDelimiter.LF)
                     .quoteStrategy(new ExactQuoting())

@@ -8,24 +8,44 @@ import java.io.UncheckedIOException;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 import java.util.HexFormat;
 
 /** The checksums of a job's files, in the format of {@code sha256sum}. */
 public final class Checksums {
     private Checksums() {}
 
-    public static String computeLine(Location file) {
-        return computeChecksum(file) + "  " + file.getName();
+    public static String formatLine(String checksum, String fileName) {
+        return checksum + "  " + fileName;
     }
 
-    public static String computeChecksum(Location file) {
+    public static String computeLine(Location file) {
         try (InputStream input = file.openInput()) {
             MessageDigest digest = createSha256();
             new DigestInputStream(input, digest).transferTo(OutputStream.nullOutputStream());
-            return HexFormat.of().formatHex(digest.digest());
+            return formatLine(finishChecksum(digest), file.getName());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    public static String computeChecksum(byte[] content) {
+        return HexFormat.of().formatHex(createSha256().digest(content));
+    }
+
+    public static String finishChecksum(MessageDigest digest) {
+        return HexFormat.of().formatHex(digest.digest());
+    }
+
+    /** Throws unless {@code file}, which was just written, has {@code content}. */
+    public static void checkWrittenContent(Location file, byte[] content) throws IOException {
+        if (!Arrays.equals(file.readBytes(), content)) {
+            throw createMismatchError(file);
+        }
+    }
+
+    static IOException createMismatchError(Location file) {
+        return new IOException(file + " differs from the bytes that were written to it");
     }
 
     public static MessageDigest createSha256() {

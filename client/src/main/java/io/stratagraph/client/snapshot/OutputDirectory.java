@@ -4,14 +4,26 @@ import com.fasterxml.jackson.core.JacksonException;
 import io.stratagraph.client.files.DirectoryClaim;
 import io.stratagraph.client.files.GzipFileStream;
 import io.stratagraph.client.files.Location;
+import io.stratagraph.model.CommandException;
 import io.stratagraph.protocol.admin.Json;
 import io.stratagraph.protocol.backup.BackupMethods.ElementKind;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.NoSuchFileException;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One process's access to the directory of an unfinished job. A later process revokes it, so a stalled one can change nothing once its job was resumed or deleted. */
@@ -27,18 +39,27 @@ public final class OutputDirectory {
     private final String markerName = MARKER_PREFIX + UUID.randomUUID();
     private final DirectoryClaim claim;
 
+    /** The digests of the bytes that {@link #createGzipFile} has received, by file name. */
+    private final NavigableMap<String, MessageDigest> writtenDigests = new ConcurrentSkipListMap<>();
+
     private OutputDirectory(Location directory) throws IOException {
         this.directory = directory;
         this.stateDirectory = directory.resolve(STATE_DIRECTORY);
         stateDirectory.createDirectory();
         this.claim = directory.claimDirectory(STATE_DIRECTORY + "/" + markerName);
+        if (listEntries(stateDirectory, markerName).isEmpty()) {
+            claim.release();
+            throw new CommandException(
+                    "The listing of directory=%s lacks a file that was just written there. Use a path without a doubled slash, a backslash, `.` and `..`"
+                            .formatted(directory));
+        }
     }
 
     /** Returns null if {@code directory} has an entry, such as that of another command which has begun at the same time. */
     public static @Nullable OutputDirectory tryClaimEmpty(Location directory) throws IOException {
         OutputDirectory output = new OutputDirectory(directory);
-        if (directory.listEntries().size() > 1
-                || output.stateDirectory.listEntries().size() > 1) {
+        if (directory.listEntries().size() != 1
+                || output.stateDirectory.listEntries().size() != 1) {
             output.claim.release();
             return null;
         }
@@ -49,6 +70,7 @@ public final class OutputDirectory {
     static OutputDirectory takeOver(Location directory) throws IOException {
         OutputDirectory output = new OutputDirectory(directory);
         output.deleteStateEntries(MARKER_PREFIX);
+        output.claim.cancelPendingWrites();
         return output;
     }
 
@@ -58,13 +80,30 @@ public final class OutputDirectory {
 
     /** Creates the file {@code name} as a gzip stream. The file is durable once the stream is closed. */
     public OutputStream createGzipFile(String name) throws IOException {
-        return new GzipFileStream(claim.createFile(name));
+        MessageDigest digest = Checksums.createSha256();
+        writtenDigests.put(name, digest);
+        return new GzipFileStream(new DigestOutputStream(claim.createFile(name), digest));
     }
 
-    /** Replaces the file {@code name} atomically and durably, and returns its location. */
-    public Location writeFile(String name, byte[] content) throws IOException {
+    /** Returns the first number for files {@code stem-NUMBER.*}. It is above those that a revoked process may still delete. */
+    public int findNextFileNumber(String stem) throws IOException {
+        if (!claim.allowsLateDeletion()) {
+            return 0;
+        }
+        Pattern numberedName = Pattern.compile(Pattern.quote(stem) + "-(\\d{1,9})\\..*");
+        return listEntries(directory, stem).stream()
+                .map(file -> numberedName.matcher(file.getName()))
+                .filter(Matcher::matches)
+                .mapToInt(name -> Integer.parseInt(name.group(1)) + 1)
+                .max()
+                .orElse(0);
+    }
+
+    /** Replaces the file {@code name} atomically and durably, and returns its line of {@link Checksums}. */
+    public String writeFile(String name, byte[] content) throws IOException {
         claim.writeFile(name, content);
-        return directory.resolve(name);
+        Checksums.checkWrittenContent(directory.resolve(name), content);
+        return Checksums.formatLine(Checksums.computeChecksum(content), name);
     }
 
     /**
@@ -80,11 +119,15 @@ public final class OutputDirectory {
                     String stem = kind.getFileStem(partition);
                     WrittenFiles files = findIntactFiles(stem);
                     if (files == null) {
-                        for (Location file : listEntries(directory, stem)) {
-                            claim.deleteEntry(file.getName());
-                        }
+                        Map<String, MessageDigest> digests = writtenDigests.subMap(stem, stem + Character.MAX_VALUE);
+                        digests.clear();
                         long recordCount = writer.processPartition(partition, reader);
-                        files = new WrittenFiles(recordCount, computeChecksumLines(stem));
+                        files = new WrittenFiles(recordCount, checkWrittenFiles(digests));
+                        for (Location file : listEntries(directory, stem)) {
+                            if (!digests.containsKey(file.getName())) {
+                                claim.deleteEntry(file.getName());
+                            }
+                        }
                         claim.syncDirectory();
                         writeFile(STATE_DIRECTORY + "/" + stem, Json.toBytes(files));
                     }
@@ -103,18 +146,30 @@ public final class OutputDirectory {
         claim.release();
     }
 
+    /** Reads the files back, and returns the checksum lines of what was written. */
+    private List<String> checkWrittenFiles(Map<String, MessageDigest> digests) throws IOException {
+        List<String> lines = new ArrayList<>();
+        for (Map.Entry<String, MessageDigest> entry : digests.entrySet()) {
+            lines.add(Checksums.formatLine(Checksums.finishChecksum(entry.getValue()), entry.getKey()));
+            Location file = directory.resolve(entry.getKey());
+            if (!Checksums.computeLine(file).equals(lines.getLast())) {
+                throw Checksums.createMismatchError(file);
+            }
+        }
+        return lines;
+    }
+
     private @Nullable WrittenFiles findIntactFiles(String stem) throws IOException {
         try {
             WrittenFiles files =
                     Json.MAPPER.readValue(stateDirectory.resolve(stem).readBytes(), WrittenFiles.class);
-            return computeChecksumLines(stem).equals(files.checksumLines()) ? files : null;
+            Set<String> storedLines = listEntries(directory, stem).stream()
+                    .map(Checksums::computeLine)
+                    .collect(Collectors.toSet());
+            return !storedLines.isEmpty() && storedLines.equals(new HashSet<>(files.checksumLines())) ? files : null;
         } catch (NoSuchFileException | JacksonException unfinishedOrDamaged) {
             return null;
         }
-    }
-
-    private List<String> computeChecksumLines(String stem) throws IOException {
-        return listEntries(directory, stem).stream().map(Checksums::computeLine).toList();
     }
 
     private void deleteStateEntries(String namePrefix) throws IOException {

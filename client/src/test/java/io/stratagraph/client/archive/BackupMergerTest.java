@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -63,6 +64,31 @@ class BackupMergerTest {
                         .map(vertex -> new VertexRecord(vertex.getKey(), "account", vertex.getValue()))
                         .toList());
         assertThat(edges).containsExactlyInAnyOrderElementsOf(expectedEdges.values());
+    }
+
+    @Test
+    void dividesATableAndItsBlocksWhoseValuesHaveGrown(@TempDir Path directory) throws Exception {
+        ElementTable table = new ElementTable();
+        try (BackupMerger merger = new BackupMerger(directory, 0, Long.MAX_VALUE, _ -> {})) {
+            for (int number = 0; number < 400; number++) {
+                ElementId id = ElementId.of(number);
+                for (Mutation mutation : List.of(
+                        new Mutation.CreateVertex(
+                                new VertexRecord(id, "account", Map.of("note", List.of(PropertyValue.of(""))))),
+                        new Mutation.SetProperty(id, "note", List.of(PropertyValue.of("x".repeat(100_000)))))) {
+                    table.applyMutation(mutation, MutationBuckets.CODEC.toBytes(mutation).length);
+                    merger.addMutation(mutation);
+                }
+            }
+
+            merger.writeDataFiles(7, new SchemaSpec(List.of(), List.of()));
+
+            assertThat(table.exceedsSize(40_000_000)).isTrue();
+            assertThat(table.exceedsSize(41_000_000)).isFalse();
+            merger.getOutput()
+                    .forEachBlock(
+                            ElementKind.VERTICES, 0, block -> assertThat(block).hasSizeLessThan(2 << 20));
+        }
     }
 
     private Mutation drawVertexMutation(Random random, int step) {
