@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +37,9 @@ import org.slf4j.LoggerFactory;
 
 /** Calls {@code GET /changes}, and moves to the next server after a failure that may pass. */
 final class FeedClient {
+    /** Request Timeout and Too Many Requests. */
+    private static final Set<Integer> RETRYABLE_PROXY_STATUSES = Set.of(408, 429);
+
     private static final Logger LOG = LoggerFactory.getLogger(FeedClient.class);
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
 
@@ -78,7 +82,8 @@ final class FeedClient {
         String failure;
         try {
             HttpResponse<String> response = call.get(RESPONSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-            if (response.statusCode() < HttpURLConnection.HTTP_INTERNAL_ERROR) {
+            if (response.statusCode() < HttpURLConnection.HTTP_INTERNAL_ERROR
+                    && !RETRYABLE_PROXY_STATUSES.contains(response.statusCode())) {
                 return parsePage(url, cursor, response);
             }
             failure = describeError(response);

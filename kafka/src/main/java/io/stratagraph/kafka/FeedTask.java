@@ -1,9 +1,16 @@
 package io.stratagraph.kafka;
 
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
@@ -21,6 +28,16 @@ public final class FeedTask extends SourceTask {
 
     /** Kafka keeps the order only within a partition. */
     private static final int TOPIC_PARTITION = 0;
+
+    /** A broker refuses about 1 MiB by default. It does so late, when the producer would have sent the following records. */
+    private static final int LARGE_LINE_BYTES = 1_000_000;
+
+    private static final long ACKNOWLEDGEMENT_POLL_MILLIS = 500;
+
+    private final Queue<SourceRecord> unsentRecords = new ArrayDeque<>();
+
+    /** Open unless the last record of a poll was large and is not acknowledged yet. */
+    private volatile CountDownLatch largeRecordLatch = new CountDownLatch(0);
 
     private FeedClient client;
     private String topic;
@@ -42,11 +59,33 @@ public final class FeedTask extends SourceTask {
 
     @Override
     public List<SourceRecord> poll() throws InterruptedException {
-        FeedClient.Page page = client.fetchPage(cursor);
-        List<SourceRecord> records =
-                page.lines().lines().map(this::createRecord).toList();
-        cursor = page.cursor();
+        if (!largeRecordLatch.await(ACKNOWLEDGEMENT_POLL_MILLIS, TimeUnit.MILLISECONDS)) {
+            return List.of();
+        }
+        if (unsentRecords.isEmpty()) {
+            FeedClient.Page page = client.fetchPage(cursor);
+            unsentRecords.addAll(page.lines().lines().map(this::createRecord).toList());
+            cursor = page.cursor();
+        }
+        List<SourceRecord> records = new ArrayList<>();
+        while (!unsentRecords.isEmpty() && largeRecordLatch.getCount() == 0) {
+            records.add(unsentRecords.remove());
+            if (isLarge(records.get(records.size() - 1))) {
+                largeRecordLatch = new CountDownLatch(1);
+            }
+        }
         return records;
+    }
+
+    @Override
+    public void commitRecord(SourceRecord record, RecordMetadata metadata) {
+        if (isLarge(record)) {
+            largeRecordLatch.countDown();
+        }
+    }
+
+    private static boolean isLarge(SourceRecord record) {
+        return ((String) record.value()).getBytes(StandardCharsets.UTF_8).length >= LARGE_LINE_BYTES;
     }
 
     @Override
