@@ -13,6 +13,9 @@ public interface BatchSource {
      */
     LoadRow buildRow(int rowIndex);
 
+    /** Runs if row {@code rowIndex} is invalid or was refused. */
+    default void handleBadRow(int rowIndex) {}
+
     /** Says where row {@code rowIndex} comes from, for an error message. */
     String getLocation(int rowIndex);
 

@@ -127,7 +127,7 @@ public final class BulkLoader implements AutoCloseable {
             try {
                 rows.add(new IndexedRow(index, source.buildRow(index)));
             } catch (StratagraphException exception) {
-                reportBadRow(source.getLocation(index), exception);
+                reportBadRow(source, index, exception);
             }
         }
         sendRows(source, rows);
@@ -143,7 +143,7 @@ public final class BulkLoader implements AutoCloseable {
             countRows(source, rows, result);
         } catch (StratagraphException exception) {
             if (rows.size() == 1) {
-                reportBadRow(source.getLocation(rows.getFirst().index()), exception);
+                reportBadRow(source, rows.getFirst().index(), exception);
             } else {
                 sendRows(source, rows.subList(0, rows.size() / 2));
                 sendRows(source, rows.subList(rows.size() / 2, rows.size()));
@@ -163,8 +163,10 @@ public final class BulkLoader implements AutoCloseable {
         progressBar.update(source.getProgress(), vertexRowCount + edgeRowCount);
     }
 
-    private synchronized void reportBadRow(String location, StratagraphException exception) {
+    private synchronized void reportBadRow(BatchSource source, int rowIndex, StratagraphException exception) {
         if (badRows.size() < maxBadRowCount) {
+            source.handleBadRow(rowIndex);
+            String location = source.getLocation(rowIndex);
             badRows.add(new BadRow(location, exception.getDetail()));
             progressBar.printLine(TerminalText.escapeControlCharacters(location + ": " + exception.getDetail()));
         }

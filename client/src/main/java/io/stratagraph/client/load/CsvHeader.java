@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The columns of a vertex file or an edge file, and the conversion of its rows. Immutable. */
@@ -152,6 +153,21 @@ final class CsvHeader {
         return isEdgeFile
                 || options.columnNames().defaultLabel() != null
                 || (position < row.fields().size() && getField(row, position) != null);
+    }
+
+    /** Returns null for an edge, and if the id itself is invalid. */
+    @Nullable
+    ElementId findVertexId(CsvRow row) {
+        try {
+            return isEdgeFile
+                            || Stream.of(ID, ID_TYPE)
+                                    .anyMatch(name -> systemPositions.getOrDefault(name, 0)
+                                            >= row.fields().size())
+                    ? null
+                    : getId(row, ID, ID_TYPE);
+        } catch (StratagraphException _) {
+            return null;
+        }
     }
 
     /** Counts the column names too, since a batch repeats them for each row. */

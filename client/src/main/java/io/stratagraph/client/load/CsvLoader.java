@@ -3,6 +3,8 @@ package io.stratagraph.client.load;
 import io.stratagraph.client.files.Location;
 import io.stratagraph.client.snapshot.ResumableOutput;
 import io.stratagraph.model.CommandException;
+import io.stratagraph.model.ElementId;
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.load.LoadRow;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -11,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
@@ -27,7 +30,9 @@ public final class CsvLoader {
     private static final Pattern DOCUMENT_FILE_NAME =
             Pattern.compile("(?i)readme.*|.*\\.(md|rst|html?|json|ya?ml|py|sh|sql|log)");
 
-    private record Batch(Location path, CsvHeader header, List<CsvRow> rows, double progress) implements BatchSource {
+    /** {@code refusedIds} are the vertices of all bad rows with a label. */
+    private record Batch(Location path, CsvHeader header, List<CsvRow> rows, double progress, Set<ElementId> refusedIds)
+            implements BatchSource {
         @Override
         public int getRowCount() {
             return rows.size();
@@ -35,7 +40,21 @@ public final class CsvLoader {
 
         @Override
         public LoadRow buildRow(int rowIndex) {
-            return header.convertRow(rows.get(rowIndex));
+            LoadRow row = header.convertRow(rows.get(rowIndex));
+            if (row instanceof LoadRow.VertexRow vertex && vertex.label() == null && refusedIds.contains(vertex.id())) {
+                throw StratagraphException.invalidRequest(
+                        "the row has no label, and a row with the label of id=%s is bad; correct that one"
+                                .formatted(vertex.id()));
+            }
+            return row;
+        }
+
+        @Override
+        public void handleBadRow(int rowIndex) {
+            ElementId id = header.findVertexId(rows.get(rowIndex));
+            if (id != null && header.hasLabel(rows.get(rowIndex))) {
+                refusedIds.add(id);
+            }
         }
 
         @Override
@@ -55,6 +74,7 @@ public final class CsvLoader {
     private final List<Location> vertexFiles = new ArrayList<>();
     private final List<Location> edgeFiles = new ArrayList<>();
     private final Set<String> systemColumns = new HashSet<>();
+    private final Set<ElementId> refusedIds = ConcurrentHashMap.newKeySet();
     private long totalBytes;
     private long finishedBytes;
 
@@ -176,7 +196,8 @@ public final class CsvLoader {
             boolean isComplete = true;
             for (List<CsvRow> rows = readBatch(file); !rows.isEmpty(); rows = readBatch(file)) {
                 isComplete &= !rows.removeIf(row -> file.getHeader().hasLabel(row) != hasLabel);
-                if (!rows.isEmpty() && !loader.submit(new Batch(path, file.getHeader(), rows, getProgress(file)))) {
+                if (!rows.isEmpty()
+                        && !loader.submit(new Batch(path, file.getHeader(), rows, getProgress(file), refusedIds))) {
                     break;
                 }
             }

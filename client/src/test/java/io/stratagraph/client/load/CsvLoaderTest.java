@@ -632,6 +632,16 @@ class CsvLoaderTest {
     }
 
     @Test
+    void refusesARowWithoutALabelIfTheRowWithItsLabelIsBad() throws Exception {
+        BulkLoader.Summary summary = loadFiles(
+                "~id,~label,age:Int\na,account,30\nb,account,n/a\n".getBytes(UTF_8),
+                "~id,score\na,5\nb,99\n".getBytes(UTF_8));
+
+        assertThat(summary.badRows()).hasSize(2);
+        assertThat(loadedRows).extracting("id").containsOnly(ElementId.of("a"));
+    }
+
+    @Test
     void boundsTheBytesOfABatchOfManyShortFields() throws Exception {
         validator = batch -> assertThat(batch.toBytes().length).isLessThan(2 << 20);
         String header = IntStream.range(0, 500)
