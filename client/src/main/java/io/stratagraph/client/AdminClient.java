@@ -11,6 +11,8 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.admin.AdminMethod;
 import io.stratagraph.protocol.admin.AdminProtocol;
 import io.stratagraph.protocol.admin.Json;
+import io.stratagraph.protocol.load.LoadBatch;
+import io.stratagraph.protocol.load.PropertyBatch;
 import io.stratagraph.runtime.NodeAddress;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -20,10 +22,12 @@ import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -58,6 +62,7 @@ public final class AdminClient {
     private static final String PLAIN_JSON = "application/vnd.gremlin-v3.0+json;types=false";
 
     private static final int LEASE_REQUIRED_STATUS = 428;
+    private static final int TOO_MANY_REQUESTS_STATUS = 429;
 
     /** A load balancer may give each attempt to another front server, which accepts only its own leases. */
     private static final int MAX_LEASE_COUNT = 100;
@@ -78,6 +83,7 @@ public final class AdminClient {
     private static final Set<String> DESTRUCTIVE_PATHS = Stream.of(
                     AdminProtocol.DROP_VERTEX,
                     AdminProtocol.APPLY_SCHEMA,
+                    AdminProtocol.APPLY_RESTORE_SCHEMA,
                     AdminProtocol.DECOMMISSION_NODE,
                     AdminProtocol.RECOVER_PARTITIONS,
                     AdminProtocol.FINALIZE_UPGRADE,
@@ -86,6 +92,10 @@ public final class AdminClient {
                     AdminProtocol.REFILL_AND_REPAIR_GRAPH)
             .map(method -> "/admin/" + method.name())
             .collect(Collectors.toUnmodifiableSet());
+
+    /** These overwrite values, and carry {@link BatchLeases}. The marker of a restore refuses its late batches. */
+    private static final Set<String> BATCH_PATHS =
+            Set.of("/admin/" + LoadBatch.OPERATION, "/admin/" + PropertyBatch.OPERATION);
 
     private record QueryRequest(String gremlin) {}
 
@@ -96,11 +106,13 @@ public final class AdminClient {
     private record ErrorResponse(@Nullable String message) {}
 
     private final ServerProbe probe = new ServerProbe(this::sendProbe);
+    private final BatchLeases batchLeases = new BatchLeases(MAX_LEASE_COUNT);
     private final HttpClient http;
     private final String scheme;
     private final NodeAddress endpoint;
     private final @Nullable String authorization;
-    private final @Nullable ClusterId clusterId;
+    private volatile @Nullable ClusterId clusterId;
+    private boolean bindsLazily;
 
     /** Creates a client without TLS and credentials. */
     public AdminClient(NodeAddress endpoint) {
@@ -157,6 +169,31 @@ public final class AdminClient {
             throw new CommandException("endpoint=%s did not respond with a cluster id".formatted(endpoint));
         }
         return new AdminClient(http, scheme, endpoint, authorization, ClusterId.parse(id));
+    }
+
+    /**
+     * Returns a client that binds itself to the first cluster that tells its id, for a command that repeats requests and must also work
+     * while the server has none.
+     */
+    public AdminClient withLazyBinding() {
+        AdminClient client = withEndpoint(endpoint);
+        client.bindsLazily = true;
+        return client;
+    }
+
+    private void tryBindToCluster() {
+        try {
+            clusterId = bindToCluster().clusterId;
+        } catch (StratagraphException e) {
+            if (e.getCode() != ErrorCode.RETRYABLE) {
+                throw e;
+            }
+        }
+    }
+
+    /** Returns whether {@code refusal} says that the server's release lacks the operation. */
+    public static boolean isUnknownOperation(CommandException refusal) {
+        return String.valueOf(refusal.getMessage()).startsWith(ErrorCode.INVALID_REQUEST + ": unknown operation ");
     }
 
     /** Runs the operator command {@code operation} and returns its response body. */
@@ -229,7 +266,7 @@ public final class AdminClient {
                 // Without a body, the request would be complete before the server has asked for one.
                 .POST(HttpRequest.BodyPublishers.ofByteArray(
                         isDestructive && body.length == 0 ? Json.toBytes(Map.of()) : body));
-        if (isDestructive || !leases.isEmpty()) {
+        if (isDestructive || BATCH_PATHS.contains(path) || !leases.isEmpty()) {
             request.header(AdminProtocol.LEASES_HEADER, leases.isEmpty() ? NO_LEASE : String.join(",", leases));
         }
         if (timeout != null) {
@@ -238,8 +275,9 @@ public final class AdminClient {
         if (authorization != null) {
             request.header("Authorization", authorization);
         }
-        if (clusterId != null) {
-            request.header(AdminProtocol.CLUSTER_ID_HEADER, clusterId.toString());
+        ClusterId boundId = clusterId;
+        if (boundId != null) {
+            request.header(AdminProtocol.CLUSTER_ID_HEADER, boundId.toString());
         }
         return request.build();
     }
@@ -274,29 +312,50 @@ public final class AdminClient {
     }
 
     private byte[] postRequest(String path, String contentType, byte[] body, @Nullable Duration timeout) {
+        if (bindsLazily && clusterId == null && !path.equals(CLUSTER_ID_PATH)) {
+            tryBindToCluster();
+        }
+        boolean isBatch = BATCH_PATHS.contains(path);
         List<String> leases = new ArrayList<>();
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-            long leaseEndNanos = System.nanoTime() + AdminProtocol.LEASE_DURATION.toNanos();
+            long startNanos = System.nanoTime();
+            BatchLeases.Grant grant = isBatch
+                    ? batchLeases.computeGrant(startNanos)
+                    : new BatchLeases.Grant(leases, startNanos + AdminProtocol.LEASE_DURATION.toNanos());
             try {
-                HttpResponse<byte[]> response = fetchResponse(createRequest(path, contentType, body, timeout, leases));
-                if (response.statusCode() == 200) {
+                HttpResponse<byte[]> response =
+                        fetchResponse(createRequest(path, contentType, body, timeout, grant.leases()));
+                Optional<String> lease = findLease(response);
+                if (response.statusCode() != 200 && lease.isEmpty()) {
+                    throw createError(response);
+                }
+                if (isBatch) {
+                    batchLeases.recordResponseTime(System.nanoTime() - startNanos);
+                }
+                if (lease.isEmpty()) {
                     return response.body();
+                } else if (isBatch) {
+                    batchLeases.addLease(lease.get(), System.nanoTime());
+                } else {
+                    addLeases(leases, lease.get());
                 }
-                String lease = findLease(response).orElseThrow(() -> createError(response));
-                if (!leases.isEmpty()) {
-                    leases.addAll(fetchLeases(Math.clamp(2L * leases.size(), MIN_LEASE_BATCH_SIZE, MAX_LEASE_COUNT)));
-                }
-                leases.add(lease);
-                leases.subList(0, Math.max(0, leases.size() - MAX_LEASE_COUNT)).clear();
             } catch (StratagraphException e) {
-                if (e.getCode() == ErrorCode.UNKNOWN_OUTCOME && !leases.isEmpty()) {
-                    waitForLeaseEnd(leaseEndNanos);
+                if (e.getCode() == ErrorCode.UNKNOWN_OUTCOME && !grant.leases().isEmpty()) {
+                    waitForLeaseEnd(grant.endNanos());
                 }
                 throw e;
             }
         }
         throw StratagraphException.retryable("endpoint=%s received none of attemptCount=%d within leaseSeconds=%d"
                 .formatted(endpoint, MAX_ATTEMPT_COUNT, AdminProtocol.LEASE_DURATION.toSeconds()));
+    }
+
+    private void addLeases(List<String> leases, String receivedLease) {
+        if (!leases.isEmpty()) {
+            leases.addAll(fetchLeases(Math.clamp(2L * leases.size(), MIN_LEASE_BATCH_SIZE, MAX_LEASE_COUNT)));
+        }
+        leases.add(receivedLease);
+        leases.subList(0, Math.max(0, leases.size() - MAX_LEASE_COUNT)).clear();
     }
 
     private static Optional<String> findLease(HttpResponse<byte[]> response) {
@@ -341,16 +400,24 @@ public final class AdminClient {
             throw StratagraphException.retryable(
                     "No front server accepts connections at endpoint=%s; check --endpoint and that the cluster runs"
                             .formatted(endpoint));
-        } catch (SSLHandshakeException e) {
-            throw new CommandException(
-                    "The TLS handshake with endpoint=%s failed: %s".formatted(endpoint, e.getMessage()), e);
         } catch (IOException e) {
+            if (e instanceof SSLHandshakeException && isTlsRefusal(e)) {
+                throw new CommandException(
+                        "The TLS handshake with endpoint=%s failed: %s".formatted(endpoint, e.getMessage()), e);
+            }
             throw StratagraphException.unknownOutcome("The connection to endpoint=%s failed: %s%s"
                     .formatted(endpoint, e, scheme.equals("http") ? ". If the server uses TLS, pass --tls-ca." : ""));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new CommandException("Interrupted while waiting for endpoint=" + endpoint, e);
         }
+    }
+
+    /** The JDK also reports a connection that ends during the handshake, as a load balancer's does in an outage. */
+    private static boolean isTlsRefusal(Throwable failure) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                .anyMatch(cause -> cause instanceof CertificateException
+                        || String.valueOf(cause.getMessage()).contains("Received fatal alert"));
     }
 
     private RuntimeException createError(HttpResponse<byte[]> response) {
@@ -365,6 +432,9 @@ public final class AdminClient {
             }
         }
         String detail = "endpoint=%s responded with status=%d: %s".formatted(endpoint, response.statusCode(), message);
+        if (response.statusCode() == TOO_MANY_REQUESTS_STATUS) {
+            return StratagraphException.retryable(detail);
+        }
         // Without an error code, these come from a proxy, which may have forwarded the request or still do so.
         return response.statusCode() >= HTTP_INTERNAL_ERROR || response.statusCode() == HTTP_CLIENT_TIMEOUT
                 ? StratagraphException.unknownOutcome(detail)

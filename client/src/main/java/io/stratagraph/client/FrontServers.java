@@ -2,32 +2,39 @@ package io.stratagraph.client;
 
 import io.stratagraph.model.StratagraphException;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
 
 /** The front servers of one cluster, for idempotent calls that any of them can serve. Thread-safe. */
 public final class FrontServers {
-    private final List<AdminClient> servers;
+    private final Supplier<List<AdminClient>> servers;
 
-    /** Element {@code i} is the server that takes the calls of server {@code i}. It changes when a call fails. */
-    private final AtomicIntegerArray substitutes;
+    /** The server that takes the calls of each server that has failed. */
+    private final Map<AdminClient, AdminClient> substitutes = new ConcurrentHashMap<>();
 
     public FrontServers(List<AdminClient> servers) {
+        this(() -> servers);
+    }
+
+    /** {@code servers} returns the current ones, at least one. */
+    public FrontServers(Supplier<List<AdminClient>> servers) {
         this.servers = servers;
-        this.substitutes =
-                new AtomicIntegerArray(IntStream.range(0, servers.size()).toArray());
     }
 
     /** Makes one attempt. After a transient failure, the next call with this {@code affinity} goes to another server. */
     public <R> R callServer(int affinity, Function<AdminClient, R> call) {
-        int preferredIndex = affinity % servers.size();
-        int serverIndex = substitutes.get(preferredIndex);
+        List<AdminClient> current = servers.get();
+        AdminClient preferred = current.get(affinity % current.size());
+        AdminClient server = substitutes.compute(
+                preferred,
+                (_, substitute) -> substitute != null && current.contains(substitute) ? substitute : preferred);
         try {
-            return call.apply(servers.get(serverIndex));
+            return call.apply(server);
         } catch (StratagraphException e) {
             if (e.getCode().isTransient()) {
-                substitutes.compareAndSet(preferredIndex, serverIndex, (serverIndex + 1) % servers.size());
+                substitutes.replace(preferred, server, current.get((current.indexOf(server) + 1) % current.size()));
             }
             throw e;
         }

@@ -3,11 +3,12 @@ package io.stratagraph.cli.backup;
 import io.stratagraph.cli.options.EndpointOptions;
 import io.stratagraph.cli.options.FeedConnection;
 import io.stratagraph.cli.options.OutputOptions;
+import io.stratagraph.client.AdminClient;
 import io.stratagraph.client.archive.ArchiveFollower;
 import io.stratagraph.client.archive.ChangeArchive;
 import io.stratagraph.client.backup.BackupDirectory;
 import io.stratagraph.client.files.Location;
-import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.CommandException;
 import io.stratagraph.protocol.backup.ArchiveHistory;
 import io.stratagraph.protocol.backup.ArchivePage;
 import io.stratagraph.protocol.feed.FeedCursor;
@@ -58,8 +59,8 @@ final class BackupFollowCommand implements Callable<Integer> {
         try {
             return ArchiveHistory.BODY_CODEC.fromBytes(
                     connection.callServer(ArchiveHistory.OPERATION, start + " " + end));
-        } catch (StratagraphException e) {
-            if (e.getDetail().equals("unknown operation " + ArchiveHistory.OPERATION)) {
+        } catch (CommandException e) {
+            if (AdminClient.isUnknownOperation(e)) {
                 return ArchiveHistory.EMPTY;
             }
             throw e;

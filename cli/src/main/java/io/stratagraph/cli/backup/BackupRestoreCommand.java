@@ -2,8 +2,8 @@ package io.stratagraph.cli.backup;
 
 import io.stratagraph.cli.options.EndpointOptions;
 import io.stratagraph.cli.options.OutputOptions;
-import io.stratagraph.client.AdminClient;
 import io.stratagraph.client.FrontServers;
+import io.stratagraph.client.Retries;
 import io.stratagraph.client.archive.ArchivedState;
 import io.stratagraph.client.archive.ChangeArchive;
 import io.stratagraph.client.archive.RestorePoint;
@@ -11,6 +11,7 @@ import io.stratagraph.client.backup.BackupDirectory;
 import io.stratagraph.client.backup.BackupManifest;
 import io.stratagraph.client.backup.ElementDigest;
 import io.stratagraph.client.backup.RestoreRequests;
+import io.stratagraph.client.backup.RestoreRun;
 import io.stratagraph.client.backup.SnapshotImporter;
 import io.stratagraph.client.files.Location;
 import io.stratagraph.client.load.BulkLoader;
@@ -19,15 +20,14 @@ import io.stratagraph.client.load.ServerDiscovery;
 import io.stratagraph.client.schema.SchemaClient;
 import io.stratagraph.client.snapshot.ClusterSnapshot;
 import io.stratagraph.model.CommandException;
+import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.admin.ApplyOptions;
 import io.stratagraph.protocol.backup.BackupMethods.ElementKind;
 import io.stratagraph.protocol.backup.RestoreBatch;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.file.PathUtils;
@@ -76,6 +76,9 @@ final class BackupRestoreCommand implements Callable<Integer> {
     @Spec
     private CommandSpec command;
 
+    private ServerDiscovery discovery;
+    private FrontServers servers;
+
     @Option(
             names = "--until",
             paramLabel = "TIME",
@@ -94,10 +97,11 @@ final class BackupRestoreCommand implements Callable<Integer> {
         long startNanos = System.nanoTime();
         BackupDirectory backup = new BackupDirectory(path);
         backup.readManifest();
-        List<AdminClient> servers = ServerDiscovery.discoverServers(endpoint.createClient(), output::printProgress);
-        if (hasVertex(servers.getFirst())) {
+        discovery = ServerDiscovery.discoverServers(endpoint.createClient(), output::printProgress);
+        servers = new FrontServers(discovery::getServers);
+        if (hasVertex()) {
             // Fails before the long merge, if it fails for every state.
-            fetchUnfinishedDigest(servers.getFirst());
+            fetchUnfinishedMarker();
         }
         Path workDirectory = Files.createTempDirectory(workParent, "stratagraph-restore-");
         Thread cleanup = new Thread(() -> FileUtils.deleteQuietly(workDirectory.toFile()));
@@ -111,7 +115,7 @@ final class BackupRestoreCommand implements Callable<Integer> {
                 output.printProgress("Restoring the state at cursor=%s. After an interruption, add --resume%s"
                         .formatted(position.cursor(), point == null ? " --until " + position.cursor() : ""));
             }
-            restoreState(servers, state.directory(), manifest, state.digest());
+            restoreState(state.directory(), manifest, state.digest());
             BackupSummary.printRestore(output, path, manifest, position, startNanos);
         } finally {
             Runtime.getRuntime().removeShutdownHook(cleanup);
@@ -120,35 +124,52 @@ final class BackupRestoreCommand implements Callable<Integer> {
         return 0;
     }
 
-    private static boolean hasVertex(AdminClient client) {
-        return !client.runQuery("g.V().limit(1).id()").isEmpty();
+    private boolean hasVertex() {
+        return Retries.callWithRetries(() -> servers.callServer(
+                0, server -> !server.runQuery("g.V().limit(1).id()").isEmpty()));
     }
 
-    private void restoreState(
-            List<AdminClient> servers, BackupDirectory directory, BackupManifest manifest, String digest)
-            throws IOException, InterruptedException {
-        AdminClient client = servers.getFirst();
-        boolean isResumed = hasVertex(client);
-        SchemaClient schema = new SchemaClient(client);
-        SchemaSpec spec = schema.addCurrentFeed(manifest.schema());
+    /** Changes the schema only after it has claimed the cluster, which also pauses expiry. */
+    private RestoreRun claimCluster(SchemaSpec backupSchema, String digest, boolean isResumed) {
+        SchemaClient schema = new SchemaClient(servers.callServer(0, server -> server));
+        SchemaSpec spec = schema.addCurrentFeed(backupSchema);
         if (isResumed) {
-            checkResumable(client, digest);
+            RestoreRun run = RestoreRun.resumeRestore(servers, fetchResumableMarker(digest));
             // An earlier attempt may have applied a rule that this one omits.
             boolean keepsRules = !expiryConsent.hasOmittedRule(schema.show());
-            schema.apply(spec, new ApplyOptions(keepsRules, !keepsRules && allowDrop, false), output::printProgress);
-        } else {
-            schema.apply(spec, new ApplyOptions(false, allowDrop, false), output::printProgress);
-            client.callWithRetries(RestoreBatch.BEGIN_OPERATION, digest.getBytes(StandardCharsets.UTF_8));
+            schema.applyForRestore(
+                    run.marker(),
+                    spec,
+                    new ApplyOptions(keepsRules, !keepsRules && allowDrop, false),
+                    output::printProgress);
+            return run;
         }
-        RestoreRequests requests = new RestoreRequests(digest, isResumed);
-        importElements(servers, directory, manifest, requests);
+        RestoreRun run = RestoreRun.beginRestore(servers, digest);
+        try {
+            schema.applyForRestore(
+                    run.marker(), spec, new ApplyOptions(false, allowDrop, false), output::printProgress);
+        } catch (StratagraphException refusal) {
+            if (!refusal.getCode().isTransient()) {
+                run.endRestore();
+            }
+            throw refusal;
+        }
+        return run;
+    }
+
+    private void restoreState(BackupDirectory directory, BackupManifest manifest, String digest)
+            throws IOException, InterruptedException {
+        boolean isResumed = hasVertex();
+        RestoreRun run = claimCluster(manifest.schema(), digest, isResumed);
+        RestoreRequests requests = new RestoreRequests(run.marker(), isResumed);
+        importElements(directory, manifest, requests);
         long omittedEdgeCount = requests.getOmittedEdgeCount();
-        if (!compareDigests(servers, directory, manifest, omittedEdgeCount)) {
+        if (!compareDigests(directory, manifest, omittedEdgeCount)) {
             output.printProgress("The cluster differs from the backup; comparing each element.");
-            importElements(servers, directory, manifest, new RestoreRequests(digest, true));
-            compareDigests(servers, directory, manifest, omittedEdgeCount);
+            importElements(directory, manifest, new RestoreRequests(run.marker(), true));
+            compareDigests(directory, manifest, omittedEdgeCount);
         }
-        client.callWithRetries(RestoreBatch.END_OPERATION, digest.getBytes(StandardCharsets.UTF_8));
+        run.endRestore();
         if (omittedEdgeCount > 0) {
             throw new CommandException(
                     "The backup is of a damaged graph: omittedEdgeCount=%d of its edgeCount=%d lack a vertex or repeat an id. The restore has ended with all other elements. Among the omitted: %s"
@@ -160,35 +181,34 @@ final class BackupRestoreCommand implements Callable<Integer> {
     }
 
     /** Throws if the cluster, which has a vertex, has no unfinished restore. */
-    private static String fetchUnfinishedDigest(AdminClient client) {
-        String digest =
-                new String(client.callWithRetries(RestoreBatch.STATUS_OPERATION, new byte[0]), StandardCharsets.UTF_8);
-        if (digest.isEmpty()) {
+    private String fetchUnfinishedMarker() {
+        String marker = RestoreRun.fetchMarker(servers);
+        if (marker.isEmpty()) {
             throw new CommandException(
                     "The cluster at endpoint=%s is not empty and has no unfinished restore; restore into an empty cluster"
-                            .formatted(client.getEndpoint()));
+                            .formatted(endpoint.getEndpoint()));
         }
-        return digest;
+        return marker;
     }
 
-    private void checkResumable(AdminClient client, String digest) {
-        String unfinishedDigest = fetchUnfinishedDigest(client);
-        String prefix = "The cluster at endpoint=%s is not empty".formatted(client.getEndpoint());
-        if (!unfinishedDigest.equals(digest)) {
+    private String fetchResumableMarker(String digest) {
+        String marker = fetchUnfinishedMarker();
+        String prefix = "The cluster at endpoint=%s is not empty".formatted(endpoint.getEndpoint());
+        if (!RestoreBatch.getStateId(marker).equals(RestoreBatch.getStateId(digest))) {
             throw new CommandException(
                     "%s: it has an unfinished restore of another backup or time, with digest=%s; this restore of directory=%s has digest=%s"
-                            .formatted(prefix, unfinishedDigest, path, digest));
+                            .formatted(prefix, RestoreBatch.getStateId(marker), path, RestoreBatch.getStateId(digest)));
         }
         if (!resumes) {
             throw new CommandException(prefix + ". To continue its unfinished restore of this backup, add --resume");
         }
+        return marker;
     }
 
-    private void importElements(
-            List<AdminClient> servers, BackupDirectory directory, BackupManifest manifest, RestoreRequests requests)
+    private void importElements(BackupDirectory directory, BackupManifest manifest, RestoreRequests requests)
             throws IOException, InterruptedException {
         try (ProgressBar progressBar = new ProgressBar(command.commandLine().getErr());
-                BulkLoader loader = new BulkLoader(requests.createSender(servers), progressBar, 0, 1, false)) {
+                BulkLoader loader = new BulkLoader(requests.createSender(discovery), progressBar, 0, 1, false)) {
             new SnapshotImporter(directory, manifest, loader, requests).importElements();
         }
     }
@@ -197,13 +217,12 @@ final class BackupRestoreCommand implements Callable<Integer> {
      * Throws if the counts of elements differ, and returns whether their digests are equal too. Those also differ for omitted
      * edges, and for equal values in another encoding, so only a resumed import can tell that a client has changed an element.
      */
-    private boolean compareDigests(
-            List<AdminClient> servers, BackupDirectory directory, BackupManifest manifest, long omittedEdgeCount)
+    private boolean compareDigests(BackupDirectory directory, BackupManifest manifest, long omittedEdgeCount)
             throws IOException, InterruptedException {
         ElementDigest vertices;
         ElementDigest edges;
-        try (ClusterSnapshot snapshot = ClusterSnapshot.pinSnapshot(
-                new ClusterSnapshot.Connection(new FrontServers(servers), 0, output::printProgress))) {
+        try (ClusterSnapshot snapshot =
+                ClusterSnapshot.pinSnapshot(new ClusterSnapshot.Connection(servers, 0, output::printProgress))) {
             vertices = ElementDigest.digestSnapshot(snapshot, ElementKind.VERTICES);
             edges = ElementDigest.digestSnapshot(snapshot, ElementKind.EDGES);
         }

@@ -32,7 +32,8 @@ final class ClusterRecoverCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        List<Integer> partitions = new RecoveryClient(front.createClient(), List.of(), output::printProgress)
+        List<Integer> partitions = new RecoveryClient(
+                        front.createClient().withLazyBinding(), List.of(), output::printProgress)
                 .resumePartitions(acceptsDataLoss);
         output.printResult(
                 new Result(partitions),

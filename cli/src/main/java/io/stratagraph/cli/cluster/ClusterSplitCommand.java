@@ -54,7 +54,7 @@ final class ClusterSplitCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        AdminClient client = front.createClient();
+        AdminClient client = front.createClient().withLazyBinding();
         Set<List<Integer>> attempts = new HashSet<>();
         while (true) {
             SplitProgress progress = pollProgress(client);

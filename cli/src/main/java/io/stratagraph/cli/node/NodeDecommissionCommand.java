@@ -73,6 +73,7 @@ final class NodeDecommissionCommand implements Callable<Integer> {
         if (directory != null) {
             client = client.withEndpoint(LocalCluster.open(directory).findRunningFront(names.getFirst()));
         }
+        client = client.withLazyBinding();
         RecoveryClient recovery = new RecoveryClient(client, names, output::printProgress);
         boolean isLost = false;
         for (String name : names) {

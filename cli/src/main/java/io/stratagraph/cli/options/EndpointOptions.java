@@ -25,6 +25,6 @@ public final class EndpointOptions {
 
     /** Returns the endpoint and the other front servers of its cluster that can be reached. */
     public FrontServers discoverServers(OutputOptions output) {
-        return new FrontServers(ServerDiscovery.discoverServers(createClient(), output::printProgress));
+        return new FrontServers(ServerDiscovery.discoverServers(createClient(), output::printProgress)::getServers);
     }
 }

@@ -46,7 +46,7 @@ final class SchemaApplyCommand implements Runnable {
     @Override
     public void run() {
         SchemaSpec spec = SchemaFile.read(file);
-        SchemaChange change = new SchemaClient(endpoint.createClient())
+        SchemaChange change = new SchemaClient(endpoint.createClient().withLazyBinding())
                 .apply(spec, new ApplyOptions(keepExisting, allowDrop, dryRun), output::printProgress);
         StringBuilder text = new StringBuilder();
         change.dropped()

@@ -144,11 +144,14 @@ public final class BackupDirectory {
     /** Throws if the directory no longer holds the backup that this instance has read. */
     public void checkUnchanged() throws IOException {
         // The second read excludes an error of one transfer.
-        if (!hasSameChecksumFile() && !hasSameChecksumFile()) {
-            throw new CommandException(
-                    "The backup in directory=%s was deleted, moved or replaced: its %s is missing or has changed"
-                            .formatted(location, CHECKSUMS_NAME));
+        for (int attempt = 0; attempt < 2; attempt++) {
+            if (hasSameChecksumFile()) {
+                return;
+            }
         }
+        throw new CommandException(
+                "The backup in directory=%s was deleted, moved or replaced: its %s is missing or has changed"
+                        .formatted(location, CHECKSUMS_NAME));
     }
 
     private boolean hasSameChecksumFile() throws IOException {

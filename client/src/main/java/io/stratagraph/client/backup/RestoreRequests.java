@@ -2,6 +2,7 @@ package io.stratagraph.client.backup;
 
 import io.stratagraph.client.AdminClient;
 import io.stratagraph.client.load.BatchSender;
+import io.stratagraph.client.load.ServerDiscovery;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.graph.EdgeKey;
@@ -43,8 +44,8 @@ public final class RestoreRequests {
         this.isResumed = isResumed;
     }
 
-    public BatchSender createSender(List<AdminClient> servers) {
-        return new BatchSender(servers.stream().map(this::createCaller).toList());
+    public BatchSender createSender(ServerDiscovery servers) {
+        return new BatchSender(servers, this::createCaller);
     }
 
     /** Returns how many edges were not added, because the backup lacks one of their vertices or has their id twice. */

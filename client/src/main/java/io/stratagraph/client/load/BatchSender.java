@@ -8,10 +8,13 @@ import io.stratagraph.protocol.load.LoadBatch;
 import io.stratagraph.protocol.load.LoadResult;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Sends batches to all front servers, and resends them until they are applied or refused for good. Thread-safe. */
 public final class BatchSender {
@@ -20,7 +23,7 @@ public final class BatchSender {
     /** Per front server, which must receive a batch before it can refuse it. A larger batch is sent alone. */
     private static final int MAX_BYTES_IN_FLIGHT = 16 << 20;
 
-    private final List<Function<LoadBatch, LoadResult>> servers;
+    private final Supplier<List<Function<LoadBatch, LoadResult>>> servers;
     private final AtomicInteger nextServer = new AtomicInteger();
     private final AtomicInteger resendCount = new AtomicInteger();
     /** A thread stays with one server until that fails, so an unreachable server delays each thread only once. */
@@ -29,14 +32,23 @@ public final class BatchSender {
 
     /** Each of {@code servers} applies a batch or throws a {@link StratagraphException}. */
     public BatchSender(List<Function<LoadBatch, LoadResult>> servers) {
-        this.servers = servers;
+        this.servers = () -> servers;
+    }
+
+    /** Sends to the servers that {@code discovery} has at each attempt. {@code callerFactory} runs once for each. */
+    public BatchSender(
+            ServerDiscovery discovery, Function<AdminClient, Function<LoadBatch, LoadResult>> callerFactory) {
+        Map<AdminClient, Function<LoadBatch, LoadResult>> callers = new ConcurrentHashMap<>();
+        this.servers = () -> discovery.getServers().stream()
+                .map(server -> callers.computeIfAbsent(server, callerFactory))
+                .toList();
     }
 
     /** Returns a sender to the servers that {@link ServerDiscovery#discoverServers} finds. */
     public static BatchSender discoverServers(AdminClient client, Consumer<String> notices) {
-        return new BatchSender(ServerDiscovery.discoverServers(client, notices).stream()
-                .map(server -> createCaller(server, LoadBatch.OPERATION, LoadBatch::toBytes))
-                .toList());
+        return new BatchSender(
+                ServerDiscovery.discoverServers(client, notices),
+                server -> createCaller(server, LoadBatch.OPERATION, LoadBatch::toBytes));
     }
 
     /** Returns a function that calls {@code operation} with the request that {@code encoder} makes of each batch. */
@@ -56,7 +68,7 @@ public final class BatchSender {
     }
 
     int getServerCount() {
-        return servers.size();
+        return servers.get().size();
     }
 
     int getResendCount() {
@@ -70,10 +82,10 @@ public final class BatchSender {
      */
     LoadResult send(LoadBatch batch) {
         try {
-            return Retries.callWithRetries(
-                    RETRY_TIMEOUT,
-                    _ -> switchServer(),
-                    () -> servers.get(serverIndex.get() % servers.size()).apply(batch));
+            return Retries.callWithRetries(RETRY_TIMEOUT, _ -> switchServer(), () -> {
+                List<Function<LoadBatch, LoadResult>> current = servers.get();
+                return current.get(serverIndex.get() % current.size()).apply(batch);
+            });
         } catch (StratagraphException exception) {
             if (!exception.getCode().isTransient()) {
                 throw exception;

@@ -7,24 +7,46 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.protocol.admin.AdminProtocol;
 import io.stratagraph.protocol.admin.StatusReport;
 import io.stratagraph.runtime.NodeAddress;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
-/** Finds the front servers that a load can use. Behind a tunnel, an advertised address can lead to another cluster. */
+/**
+ * The front servers of one cluster, which it finds again in the background while it is used. Behind a tunnel, an advertised address can lead
+ * to another cluster, so each must confirm the cluster id first. Thread-safe.
+ */
 public final class ServerDiscovery {
     private static final int MAX_CONCURRENT_PROBES = 64;
+    private static final Duration REFRESH_PERIOD = Duration.ofSeconds(5);
 
-    private ServerDiscovery() {}
+    private final AdminClient endpoint;
+    private final Consumer<String> notices;
+    private final Set<NodeAddress> skippedAddresses = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean isRefreshing = new AtomicBoolean();
+    private volatile long refreshedNanos = System.nanoTime();
 
-    /**
-     * Returns a client of {@code endpoint}, and then one of each other front server that confirms its cluster id. All are
-     * bound to that cluster. {@code notices} receives the reason for each address that is left out.
-     */
-    public static List<AdminClient> discoverServers(AdminClient endpoint, Consumer<String> notices) {
+    /** The addresses of the last status, also those that are down. */
+    private volatile List<NodeAddress> advertisedAddresses;
+
+    private volatile List<AdminClient> servers;
+
+    private ServerDiscovery(AdminClient endpoint, StatusReport status, Consumer<String> notices) {
+        this.endpoint = endpoint;
+        this.notices = notices;
+        this.servers = List.of(endpoint);
+        this.advertisedAddresses = listFrontAddresses(status, true);
+        addServers(listFrontAddresses(status, false));
+    }
+
+    /** Binds all clients to the cluster of {@code endpoint}. {@code notices} receives the reason for each address that is left out, once. */
+    public static ServerDiscovery discoverServers(AdminClient endpoint, Consumer<String> notices) {
         AdminClient client = endpoint.bindToCluster();
         StatusReport status = client.call(AdminProtocol.GET_STATUS);
         if (status.featureVersion() < FeatureVersion.OLDEST_SERVED.getNumber()) {
@@ -35,25 +57,75 @@ public final class ServerDiscovery {
                                     status.featureVersion(),
                                     FeatureVersion.OLDEST_SERVED.getNumber()));
         }
-        List<AdminClient> candidates = new ArrayList<>();
-        for (StatusReport.Node node : status.nodes()) {
-            NodeAddress address = NodeAddress.parse(node.address());
-            if (node.role().equals("front") && !node.state().equals("down") && !address.equals(client.getEndpoint())) {
-                candidates.add(client.withEndpoint(address));
-            }
-        }
-        Stream<AdminClient> confirmed = candidates.stream()
-                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_PROBES, candidate -> probeServer(candidate, notices)))
-                .flatMap(Optional::stream);
-        return Stream.concat(Stream.of(client), confirmed).toList();
+        return new ServerDiscovery(client, status, notices);
     }
 
-    private static Optional<AdminClient> probeServer(AdminClient candidate, Consumer<String> notices) {
+    /** Returns the client of the endpoint, and then one of each other server. A server keeps its client. Does not block. */
+    public List<AdminClient> getServers() {
+        if (System.nanoTime() - refreshedNanos > REFRESH_PERIOD.toNanos() && isRefreshing.compareAndSet(false, true)) {
+            Thread.startVirtualThread(() -> {
+                try {
+                    refreshServers();
+                } finally {
+                    refreshedNanos = System.nanoTime();
+                    isRefreshing.set(false);
+                }
+            });
+        }
+        return servers;
+    }
+
+    /** If no server responds with a status, those of the last one that were down may have returned. */
+    private void refreshServers() {
+        Optional<StatusReport> status = servers.stream()
+                .map(ServerDiscovery::tryFetchStatus)
+                .flatMap(Optional::stream)
+                .findFirst();
+        if (status.isEmpty()) {
+            addServers(advertisedAddresses);
+            return;
+        }
+        advertisedAddresses = listFrontAddresses(status.get(), true);
+        servers = servers.stream()
+                .filter(server -> server.equals(endpoint) || advertisedAddresses.contains(server.getEndpoint()))
+                .toList();
+        addServers(listFrontAddresses(status.get(), false));
+    }
+
+    private static Optional<StatusReport> tryFetchStatus(AdminClient server) {
         try {
-            return Optional.of(candidate.bindToCluster());
+            return Optional.of(server.call(AdminProtocol.GET_STATUS));
+        } catch (CommandException | StratagraphException _) {
+            return Optional.empty();
+        }
+    }
+
+    private static List<NodeAddress> listFrontAddresses(StatusReport status, boolean includesDown) {
+        return status.nodes().stream()
+                .filter(node -> node.role().equals("front")
+                        && (includesDown || !node.state().equals("down")))
+                .map(node -> NodeAddress.parse(node.address()))
+                .distinct()
+                .toList();
+    }
+
+    private void addServers(List<NodeAddress> addresses) {
+        Set<NodeAddress> knownAddresses =
+                servers.stream().map(AdminClient::getEndpoint).collect(Collectors.toSet());
+        Stream<AdminClient> confirmed = addresses.stream()
+                .filter(address -> !knownAddresses.contains(address))
+                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_PROBES, this::probeServer))
+                .flatMap(Optional::stream);
+        servers = Stream.concat(servers.stream(), confirmed).toList();
+    }
+
+    private Optional<AdminClient> probeServer(NodeAddress address) {
+        try {
+            return Optional.of(endpoint.withEndpoint(address).bindToCluster());
         } catch (CommandException | StratagraphException exception) {
-            notices.accept("Skipping the advertised address=%s: %s"
-                    .formatted(candidate.getEndpoint(), exception.getMessage()));
+            if (skippedAddresses.add(address)) {
+                notices.accept("Skipping the advertised address=%s: %s".formatted(address, exception.getMessage()));
+            }
             return Optional.empty();
         }
     }

@@ -84,6 +84,22 @@ public final class SchemaClient {
                                 DurationText.parseSeconds(feed.retention()).orElseThrow()));
     }
 
+    /** Like {@link #apply}, but changes nothing once another command has replaced or removed {@code marker}. */
+    public void applyForRestore(
+            String marker, SchemaSpec spec, ApplyOptions options, Consumer<String> progressListener) {
+        try {
+            callWithRetries(
+                    AdminProtocol.APPLY_RESTORE_SCHEMA, new AdminProtocol.RestoreSchemaRequest(marker, spec, options));
+        } catch (CommandException e) {
+            if (!AdminClient.isUnknownOperation(e)) {
+                throw e;
+            }
+            callWithRetries(AdminProtocol.APPLY_SCHEMA, new AdminProtocol.ApplyRequest(spec, options));
+        }
+        buildIndexes(progressListener);
+        checkReady(spec);
+    }
+
     private void buildIndexes(Consumer<String> progressListener) {
         List<String> failures = new ArrayList<>();
         long reportedNanos = System.nanoTime();

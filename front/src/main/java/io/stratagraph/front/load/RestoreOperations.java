@@ -39,6 +39,10 @@ public final class RestoreOperations {
                         Role.ADMIN,
                         (body, context) -> operations.beginRestore(context, decodeDigest(body))),
                 new AdminOperation(
+                        RestoreBatch.RESUME_OPERATION,
+                        Role.ADMIN,
+                        (body, context) -> operations.resumeRestore(context, decodeDigest(body))),
+                new AdminOperation(
                         RestoreBatch.LOAD_OPERATION,
                         Role.ADMIN,
                         (body, context) -> operations.applyBatch(context, body, true)),
@@ -69,6 +73,20 @@ public final class RestoreOperations {
                         return new byte[0];
                     });
         });
+    }
+
+    private CompletableFuture<byte[]> resumeRestore(RequestContext context, String digest) {
+        return updateMarker(context, (marker, storedDigest) -> {
+            checkDigest(RestoreBatch.getStateId(storedDigest), RestoreBatch.getStateId(digest));
+            marker.writeDigest(digest);
+        });
+    }
+
+    /** Fails unless the cluster has the marker {@code digest}. */
+    public static CompletableFuture<?> checkMarker(
+            TransactionManager transactions, RequestContext context, String digest) {
+        return new RestoreOperations(transactions)
+                .updateMarker(context, (_, storedDigest) -> checkDigest(storedDigest, digest));
     }
 
     private CompletableFuture<byte[]> endRestore(RequestContext context, String digest) {

@@ -25,7 +25,8 @@ public final class AdminProtocol {
 
     /**
      * Optional: a comma-separated list of leases. Unless one of them is the server's own and younger than {@link #LEASE_DURATION}, it
-     * runs nothing, and responds with status 428 and a new lease as the body.
+     * runs nothing, and responds with status 428 and a new lease as the body. A lease is 16 hexadecimal digits of a process id, and 16 of
+     * that process's clock in nanoseconds, to which a caller may add.
      */
     public static final String LEASES_HEADER = "Stratagraph-Leases";
 
@@ -60,6 +61,10 @@ public final class AdminProtocol {
             new AdminMethod<>("schema/show", Void.class, SchemaReport.class);
     public static final AdminMethod<ApplyRequest, SchemaChange> APPLY_SCHEMA =
             new AdminMethod<>("schema/apply", ApplyRequest.class, SchemaChange.class);
+
+    /** Like {@link #APPLY_SCHEMA}, but refused unless the cluster has the marker of that restore. Release 0.4.0 lacks it. */
+    public static final AdminMethod<RestoreSchemaRequest, SchemaChange> APPLY_RESTORE_SCHEMA =
+            new AdminMethod<>("restore/schema", RestoreSchemaRequest.class, SchemaChange.class);
 
     /** Sent after {@link #APPLY_SCHEMA}, until it is done. */
     public static final AdminMethod<BuildRequest, BuildProgress> BUILD_INDEXES =
@@ -107,6 +112,8 @@ public final class AdminProtocol {
 
     /** The content of a schema file, and how to apply it. */
     public record ApplyRequest(SchemaSpec schema, ApplyOptions options) {}
+
+    public record RestoreSchemaRequest(String marker, SchemaSpec schema, ApplyOptions options) {}
 
     /** {@code continuation} is empty at first, and then from the previous {@link BuildProgress}. */
     public record BuildRequest(byte[] continuation) {}

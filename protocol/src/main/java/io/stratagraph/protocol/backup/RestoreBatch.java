@@ -8,8 +8,9 @@ import java.util.List;
 /**
  * Elements of a backup that a front server adds in one transaction. An element that exists must equal the backup's.
  *
- * <p>From {@link #BEGIN_OPERATION} to {@link #END_OPERATION} the cluster stores the digest of the backup, and accepts
- * batches only with that digest. All operations are idempotent.
+ * <p>From {@link #BEGIN_OPERATION} to {@link #END_OPERATION} the cluster stores a marker, and accepts batches only with that marker.
+ * It has the form of a digest: the {@linkplain #getStateId start of the backup's}, and then a random id of one command. Release 0.4.0 sent the
+ * whole digest. All operations are idempotent.
  *
  * @param isResumed whether any subset of the rows may exist, so that each edge must be looked up
  */
@@ -19,6 +20,9 @@ public record RestoreBatch(String backupDigest, boolean isResumed, List<LoadRow>
 
     /** Takes a digest. */
     public static final String BEGIN_OPERATION = "restore/begin";
+
+    /** Takes a marker, and stores it in place of one of the same state, which fences the earlier command. Release 0.4.0 lacks it. */
+    public static final String RESUME_OPERATION = "restore/resume";
 
     /** Takes a batch and returns a {@code LoadResult}. */
     public static final String LOAD_OPERATION = "restore/load";
@@ -31,4 +35,11 @@ public record RestoreBatch(String backupDigest, boolean isResumed, List<LoadRow>
 
     public static final Codec<RestoreBatch> CODEC =
             Codecs.forType(RestoreBatch.class).withFormatVersion("body", 1);
+
+    private static final int STATE_ID_LENGTH = 48;
+
+    /** Returns the part of a digest or marker that identifies the restored graph, or the empty string for none. */
+    public static String getStateId(String marker) {
+        return marker.substring(0, Math.min(marker.length(), STATE_ID_LENGTH));
+    }
 }

@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.commons.io.function.IOFunction;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -453,6 +454,64 @@ class LoadAndRestoreTargetTest {
                 .doesNotHaveDuplicates();
         assertThat(isResponseLost).isTrue();
         assertThat(result.errorOutput()).contains("has written the edge");
+    }
+
+    /** The first command is held after its vertices, while the second takes over and fails before its first batch. */
+    @Test
+    void resumeFencesTheRestoreThatStillRuns() throws IOException {
+        AtomicBoolean isResumed = new AtomicBoolean();
+
+        CommandResult first = restoreThroughProxy(backup, "", (path, body) -> {
+            if (path.endsWith(RestoreBatch.LOAD_UNIQUE_OPERATION) && !isResumed.getAndSet(true)) {
+                CommandResult second = Uncheck.get(() -> AdminProxy.runCommand(
+                        target.getEndpoint(0),
+                        "",
+                        (secondPath, response) ->
+                                secondPath.endsWith(AdminProtocol.BUILD_INDEXES.name()) ? new byte[0] : response,
+                        "backup",
+                        "restore",
+                        "--resume",
+                        backup));
+                assertThat(second.errorOutput()).contains("did not respond with JSON");
+            }
+            return body;
+        });
+
+        assertThat(first.errorOutput()).contains("another command has finished or replaced it");
+        assertResumeIsExact();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"schema/show", RestoreBatch.BEGIN_OPERATION})
+    void restoreThatAnotherHasOvertakenLeavesNoExpiryRule(String heldOperation, @TempDir Path output)
+            throws IOException {
+        target.applySchema("expiry: [{element: vertex, label: payment, property: created_at, after: 1h}]");
+        target.runSuccessfully("backup", "create", output.toString());
+        target.runSuccessfully("backup", "restore", "--allow-drop", backup);
+        target.runSuccessfully("query", "g.V().drop()");
+        AtomicBoolean isOvertaken = new AtomicBoolean();
+
+        CommandResult first = restoreThroughProxy(output.toString(), "", (path, body) -> {
+            if (path.endsWith(heldOperation) && !isOvertaken.getAndSet(true)) {
+                target.runSuccessfully("backup", "restore", backup);
+            }
+            return body;
+        });
+
+        assertThat(first.exitStatus()).isOne();
+        assertThat(target.runSuccessfully("query", EDGE_QUERY)).hasLineCount(5);
+        assertThat(target.runSuccessfully("schema", "show")).doesNotContain("created_at");
+    }
+
+    @Test
+    void restoreWhoseSchemaIsRefusedLeavesNoMarker() throws IOException {
+        target.applySchema("indexes: [{label: account, property: email, type: string, unique: true}]");
+
+        assertThat(target.runCommand("backup", "restore", backup).errorOutput()).contains("--allow-drop");
+
+        assertThat(new AdminClient(target.getEndpoint(0)).call(RestoreBatch.STATUS_OPERATION, new byte[0]))
+                .isEmpty();
+        target.runSuccessfully("backup", "restore", "--allow-drop", backup);
     }
 
     private static CommandResult restoreThroughProxy(

@@ -183,7 +183,7 @@ class SnapshotJobsTest {
                                 PathUtils.deleteDirectory(backup);
                             }
                             cluster.runSuccessfully("backup", "create", "--resume=" + resumes, backup.toString());
-                            return BackupWriter.writeBackup(snapshot, output);
+                            return BackupWriter.writeBackup(snapshot, snapshot.getSession(), output);
                         }))
                 .hasMessageStartingWith("Another command has resumed this job");
         assertThat(new BackupDirectory(new LocalLocation(backup)).verify().vertexCount())
@@ -270,7 +270,8 @@ class SnapshotJobsTest {
 
     private static ClusterSnapshot.Connection openConnection() {
         return new ClusterSnapshot.Connection(
-                new FrontServers(ServerDiscovery.discoverServers(new AdminClient(cluster.getEndpoint(0)), _ -> {})),
+                new FrontServers(
+                        ServerDiscovery.discoverServers(new AdminClient(cluster.getEndpoint(0)), _ -> {})::getServers),
                 0,
                 _ -> {});
     }

@@ -14,6 +14,7 @@ import io.stratagraph.transaction.TransactionManager;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Applies an operator's schema file after checking its new indexes and expiry rules against the stored graph, and its change feed against the erasure period. */
 final class SchemaApplier {
@@ -32,6 +33,15 @@ final class SchemaApplier {
     }
 
     CompletableFuture<SchemaChange> applySchema(SchemaSpec spec, ApplyOptions options, Runnable cancellationCheck) {
+        return applySchema(spec, options, cancellationCheck, () -> CompletableFuture.completedFuture(null));
+    }
+
+    /** Runs {@code precondition}, which may fail, after all slow checks. */
+    CompletableFuture<SchemaChange> applySchema(
+            SchemaSpec spec,
+            ApplyOptions options,
+            Runnable cancellationCheck,
+            Supplier<CompletableFuture<?>> precondition) {
         return transactions
                 .runRead(computeDeadlineNanos(), transaction -> {
                     List<IndexDefinition> newIndexes = spec.applyTo(transaction.getSchema()).indexes().stream()
@@ -44,6 +54,7 @@ final class SchemaApplier {
                 })
                 .thenCompose(_ -> checkRetention(spec))
                 .thenCompose(_ -> describeRemovingRules(spec, options, cancellationCheck))
+                .thenCompose(findings -> precondition.get().thenApply(_ -> findings))
                 .thenCompose(findings -> findings.isEmpty()
                         ? schemas.apply(spec, options, cancellationCheck)
                         : requireConsent(spec, options, findings))

@@ -1,6 +1,7 @@
 package io.stratagraph.front.admin.schema;
 
 import io.stratagraph.front.admin.JsonOperation;
+import io.stratagraph.front.load.RestoreOperations;
 import io.stratagraph.front.operation.AdminOperation;
 import io.stratagraph.front.operation.Role;
 import io.stratagraph.protocol.admin.AdminProtocol;
@@ -35,6 +36,14 @@ public final class SchemaOperations {
                         Role.ADMIN,
                         (request, cancellationCheck) ->
                                 applier.applySchema(request.schema(), request.options(), cancellationCheck)),
+                JsonOperation.ofContext(
+                        AdminProtocol.APPLY_RESTORE_SCHEMA,
+                        Role.ADMIN,
+                        (request, context) -> applier.applySchema(
+                                request.schema(),
+                                request.options(),
+                                context::throwIfCancelled,
+                                () -> RestoreOperations.checkMarker(transactions, context, request.marker()))),
                 JsonOperation.of(
                         AdminProtocol.BUILD_INDEXES, Role.ADMIN, request -> activator.advance(request.continuation())));
     }
