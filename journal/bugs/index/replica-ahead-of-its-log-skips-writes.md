@@ -10,8 +10,10 @@ Predicted by a model's review, and shown by an independent model tester (case 0.
 nothing of another term until that leader has confirmed that end. That also finds a log that has passed the position while the replica was down. A leader that finds a replica ahead proposes
 `ReportLoss`. A deposed leader cannot commit it, so its application is the proof. The partition then stops as after a restart: the loss needs consent and a repair, the epoch ends, and the replica rebuilds.
 
-The other followers of a position are covered by that epoch. Front caches start again in a new epoch, and the repair restarts the feed, so its cursors expire. They hold timestamps and no positions, and so
-find no loss themselves: one that no index replica has seen leaves a cache with the lost values and a reader with the lost transactions.
+The other followers of a position are covered by that epoch. Front caches start again in a new epoch, and the repair restarts the feed, so its cursors expire. A cache also kept the lost values when no index replica had seen them. A new leader
+now lets it resume only from a timestamp that the inherited lease covers, and otherwise it reloads that partition (`LostWriteCacheTest`, which catches `cache-resume-after-lost-writes`). A cache that was silent for 10 s may
+now reload too. A loss of under a second, with no lease among the lost entries, is not noticed that way. A feed cursor names no term, so a leader cannot tell it from one of its own: without an index
+replica's evidence it stays valid, and its reader has the lost transactions.
 
 Before the finalization, the leader confirms with an entry that has no effect, logs a warning, and makes the replica rebuild. That works only if the replica pulls before the log has passed it.
 

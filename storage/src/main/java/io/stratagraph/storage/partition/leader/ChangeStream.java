@@ -26,11 +26,16 @@ public final class ChangeStream {
     private record Stream(StreamLog log, StreamReaders readers, StreamMethods.ListLayout layout) {}
 
     private final LeaderTerm term;
+
+    /** No earlier leader of this history has closed a higher timestamp. A reader that has one may have cached writes that were lost. */
+    private final long inheritedLease;
+
     private @Nullable Stream stream;
     private long lastRotationNanos;
 
     ChangeStream(LeaderTerm term) {
         this.term = term;
+        this.inheritedLease = term.state.getLeaseTimestamp();
     }
 
     /** Serves one cursor of {@code request}. */
@@ -73,6 +78,7 @@ public final class ChangeStream {
                 isRestart ? currentLayout : null,
                 isRestart
                                 && resumePoint != null
+                                && (reader.hasFollowedStream || resumePoint.closedTimestamp() <= inheritedLease)
                                 && stream.readers.tryResetInterest(reader, request, resumePoint.tests())
                         ? new MissedWriteFinder(term, resumePoint).findMissedWrites()
                         : null);

@@ -48,7 +48,7 @@ public final class LeaderTerm {
     final LockManager lockManager;
     final WriteQuota quota;
     final SplitThrottle splitThrottle = new SplitThrottle();
-    public final ChangeStream stream = new ChangeStream(this);
+    public final ChangeStream stream;
 
     private final WaitList unblockedRequests = new WaitList();
     private final RaftGroup group;
@@ -62,6 +62,7 @@ public final class LeaderTerm {
     LeaderTerm(PartitionContext context, PartitionState state, RaftGroup group, Runnable pollListener) {
         this.context = context;
         this.state = state;
+        this.stream = new ChangeStream(this);
         this.group = group;
         this.pollListener = pollListener;
         this.locks = new LockTable(state);

@@ -25,6 +25,9 @@ final class StreamReaders {
         /** The end of the last response. */
         private long sentPosition;
 
+        /** Whether a request has named {@code streamId}, so that the reader's timestamps may come from this leader. */
+        boolean hasFollowedStream;
+
         private Reader(long streamId) {
             this.streamId = streamId;
         }
@@ -67,6 +70,7 @@ final class StreamReaders {
             }
         }
         reader.lastSyncNanos = nowNanos;
+        reader.hasFollowedStream |= cursor.streamId() == reader.streamId;
         StreamMethods.InterestUpdate update = cursor.interest();
         if (update != null
                 && cursor.streamId() == reader.streamId
