@@ -131,6 +131,7 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | Entry | Subject |
 | --- | --- |
 | [whole-graph-jobs](decisions/whole-graph-jobs.md) | Components, export, backup and verification without a time limit |
+| [backup-integrity-and-fencing](decisions/backup-integrity-and-fencing.md) | Checksums, the S3 client, and fences for stalled jobs, restores and batches |
 | [driver-sessions](decisions/driver-sessions.md) | Transactions from every stock driver |
 | [driver-values](decisions/driver-values.md) | Values that a client cannot read |
 | [unauthenticated-input](decisions/unauthenticated-input.md) | Limits before authentication |
