@@ -31,7 +31,7 @@ such a commit, as the tester proposed, was not needed for `since`.
 ## The schema
 
 The entry that stores a schema also records a timestamp, issued when it is proposed. Every transaction under that schema starts later, so the data at a timestamp satisfies the schema recorded for it.
-The follower fetches the history once per segment, with an operation of its own, so the page format and the command of 0.4.0 are unchanged. A schema that a recovery adopts, or the one at the finalization, is marked as having unknown predecessors.
+The follower fetches the history once per segment, with an operation of its own, so the page format and the command of 0.4.0 are unchanged. Its first fallback for a server of 0.4.0 caught the wrong exception, which only a run against that release showed. A schema that a recovery adopts, or the one at the finalization, is marked as having unknown predecessors.
 
 For segments without a history, the schema is certain only if the evidence on both sides has one version. Otherwise:
 

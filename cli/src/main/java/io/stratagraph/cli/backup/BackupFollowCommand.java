@@ -3,15 +3,12 @@ package io.stratagraph.cli.backup;
 import io.stratagraph.cli.options.EndpointOptions;
 import io.stratagraph.cli.options.FeedConnection;
 import io.stratagraph.cli.options.OutputOptions;
-import io.stratagraph.client.AdminClient;
 import io.stratagraph.client.archive.ArchiveFollower;
 import io.stratagraph.client.archive.ChangeArchive;
+import io.stratagraph.client.archive.HistoryReader;
 import io.stratagraph.client.backup.BackupDirectory;
 import io.stratagraph.client.files.Location;
-import io.stratagraph.model.CommandException;
-import io.stratagraph.protocol.backup.ArchiveHistory;
 import io.stratagraph.protocol.backup.ArchivePage;
-import io.stratagraph.protocol.feed.FeedCursor;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -44,7 +41,7 @@ final class BackupFollowCommand implements Callable<Integer> {
                 archive,
                 cursor -> ArchivePage.BODY_CODEC.fromBytes(
                         connection.callServer(ArchivePage.OPERATION, cursor.toString())),
-                (start, end) -> fetchHistory(connection, start, end),
+                new HistoryReader(connection::callServer)::fetchHistory,
                 output::printProgress);
         if (stopsAtCurrent) {
             ArchiveSummary.printRange(output, archive.getStart(), follower.followUntilCurrent());
@@ -52,18 +49,5 @@ final class BackupFollowCommand implements Callable<Integer> {
             follower.followForever();
         }
         return 0;
-    }
-
-    /** A front server of release 0.4.0 lacks the operation, and its cluster has no history. */
-    private static ArchiveHistory fetchHistory(FeedConnection connection, FeedCursor start, FeedCursor end) {
-        try {
-            return ArchiveHistory.BODY_CODEC.fromBytes(
-                    connection.callServer(ArchiveHistory.OPERATION, start + " " + end));
-        } catch (CommandException e) {
-            if (AdminClient.isUnknownOperation(e)) {
-                return ArchiveHistory.EMPTY;
-            }
-            throw e;
-        }
     }
 }

@@ -1,5 +1,6 @@
 package io.stratagraph.client.archive;
 
+import io.stratagraph.client.AdminClient;
 import io.stratagraph.model.CommandException;
 import io.stratagraph.protocol.backup.ArchiveHistory;
 import io.stratagraph.protocol.feed.FeedCursor;
@@ -12,7 +13,7 @@ public record HistoryReader(BiFunction<String, String, byte[]> serverCall) {
         try {
             return ArchiveHistory.BODY_CODEC.fromBytes(serverCall.apply(ArchiveHistory.OPERATION, start + " " + end));
         } catch (CommandException e) {
-            if (String.valueOf(e.getMessage()).endsWith("unknown operation " + ArchiveHistory.OPERATION)) {
+            if (AdminClient.isUnknownOperation(e)) {
                 return ArchiveHistory.EMPTY;
             }
             throw e;
