@@ -449,7 +449,7 @@ public final class ClusterView implements AutoCloseable {
 
     /** Until the next map arrives, ignores the nodes that {@code knownMap} lists as lost or removed. */
     public void ignoreDecommissionedNodes(ClusterMap knownMap) {
-        ignoreDecommissionedNodes(DecommissionedNodes.NameList.of(knownMap));
+        decommissionedNodes.update(knownMap);
     }
 
     void ignoreDecommissionedNodes(DecommissionedNodes.NameList list) {

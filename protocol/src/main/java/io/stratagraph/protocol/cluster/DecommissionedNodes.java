@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
  * they elect a leader of the abandoned history. So nothing that they say is used, and they are told to exit.
  *
  * <p>A decommission is undone if all storage disks return to copies from before it. A front server or index node outlives that,
- * so it compares its list with the stored maps of the remaining voters first.
+ * so it compares its list with the stored maps of the remaining voters first. So does a storage node, whose disk may have been left out.
  */
 final class DecommissionedNodes {
     private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -41,13 +41,16 @@ final class DecommissionedNodes {
     private final ClusterView view;
     private NameList list = NameList.EMPTY;
 
-    /** The names of {@code list} that no stored map decommissions, in the last comparison that any voter responded to. */
+    /** The names of {@code list} that the stored maps dispute, in the last comparison that any voter responded to. */
     private List<String> disputedNames = List.of();
 
     /** Whether all voters responded to that comparison. One that is silent or has no map may still have the later history. */
     private boolean isDisputeUnanimous;
 
     private boolean isComparing;
+
+    /** The recovery epoch of the map that {@code list} is from. On a storage node, that map counts as a stored one. */
+    private long listEpoch;
 
     DecommissionedNodes(NodeRuntime runtime, ClusterView view) {
         this.runtime = runtime;
@@ -69,6 +72,11 @@ final class DecommissionedNodes {
                 runtime.failNode(Decommission.describeRefusal(name), null);
             }
         });
+    }
+
+    void update(ClusterMap map) {
+        update(NameList.of(map));
+        listEpoch = map.recovery().epoch();
     }
 
     void update(NameList newList) {
@@ -96,7 +104,10 @@ final class DecommissionedNodes {
 
     /** Tells those of {@code targets} that are decommissioned to exit, unless their decommission may have been undone. */
     void notifyDecommissioned(List<Target> targets) {
-        if (view.getConfig().node().role() == NodeRole.STORAGE) {
+        List<NodeInfo> otherVoters = list.voters().stream()
+                .filter(voter -> !voter.name().equals(view.getConfig().name()))
+                .toList();
+        if (isStorageNode() && otherVoters.isEmpty()) {
             targets.forEach(this::notifyIfDecommissioned);
         } else if (!isComparing && !list.names().isEmpty() && isOwnCluster()) {
             isComparing = true;
@@ -106,7 +117,7 @@ final class DecommissionedNodes {
                             .filter(target -> contains(target.name()))
                             .map(this::fetchIsLeader)
                             .toList())
-                    .thenAccept(leaderFlags -> Futures.collectAll(compared.voters().stream()
+                    .thenAccept(leaderFlags -> Futures.collectAll(otherVoters.stream()
                                     .map(this::fetchStoredMap)
                                     .toList())
                             .thenAccept(maps -> {
@@ -129,11 +140,10 @@ final class DecommissionedNodes {
             }
             return;
         }
-        disputedNames = list.names().stream()
-                .filter(name -> maps.stream()
-                        .noneMatch(map -> map.listDecommissionedNames().contains(name)))
-                .toList();
-        isDisputeUnanimous = maps.size() == responses.size();
+        disputedNames =
+                list.names().stream().filter(name -> isDisputed(name, maps)).toList();
+        // A storage node would delete its replicas, which one voter with an empty or old disk must not cause.
+        isDisputeUnanimous = maps.size() == responses.size() && (!isStorageNode() || maps.size() > 1);
         if (!view.getMap().isPlaced() || (isDisputeUnanimous && hasDispute())) {
             // The configured voters may be gone, and give no hints to a view whose map has a higher version.
             maps.forEach(map -> view.addReplicaHints(listVoters(map)));
@@ -141,6 +151,21 @@ final class DecommissionedNodes {
         targets.stream()
                 .filter(target -> !disputedNames.contains(target.name()))
                 .forEach(this::notifyIfDecommissioned);
+    }
+
+    /** Returns whether all {@code maps}, or those of a majority of the voters, are of a later epoch than every map that decommissions {@code name}. */
+    private boolean isDisputed(String name, List<ClusterMap> maps) {
+        long lastEpoch = maps.stream()
+                .filter(map -> map.listDecommissionedNames().contains(name))
+                .mapToLong(map -> map.recovery().epoch())
+                .reduce(isStorageNode() ? listEpoch : Long.MIN_VALUE, Math::max);
+        long laterCount =
+                maps.stream().filter(map -> map.recovery().epoch() > lastEpoch).count();
+        return laterCount == maps.size() || laterCount > list.voters().size() / 2;
+    }
+
+    private boolean isStorageNode() {
+        return view.getConfig().node().role() == NodeRole.STORAGE;
     }
 
     private CompletableFuture<Boolean> fetchIsLeader(Target target) {

@@ -35,7 +35,7 @@ final class StoredMap {
     }
 
     /**
-     * The first map, and one that gives this node other replicas or changes a decommission or the slot table, is flushed at once. Any other is
+     * The first map, and one that gives this node other replicas or changes the recovery epoch, a decommission or the slot table, is flushed at once. Any other is
      * flushed with the next checkpoint.
      */
     void storeIfConfirmed(ClusterMap next) {
@@ -45,6 +45,7 @@ final class StoredMap {
         store.write(new WriteBatch().put(key, new MetadataState(0, 0, next).toBytes()));
         if (!map.isPlaced()
                 || !listOwnPartitions(next).equals(listOwnPartitions(map))
+                || next.recovery().epoch() != map.recovery().epoch()
                 || !next.slots().equals(map.slots())
                 || !next.decommissions().equals(map.decommissions())) {
             store.flush();

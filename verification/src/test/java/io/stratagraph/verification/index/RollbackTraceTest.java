@@ -5,6 +5,8 @@ import static io.stratagraph.verification.index.SplitCluster.VERTEX_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.protocol.cluster.ClusterShape;
+import io.stratagraph.protocol.cluster.Decommission;
+import io.stratagraph.protocol.cluster.MajorityRecovery;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.simulation.SimulatedNode.DiskImage;
 import java.time.Duration;
@@ -14,6 +16,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All storage disks return to copies, and the cluster continues. Later, a node returns with a disk of the abandoned history. */
@@ -109,6 +113,68 @@ class RollbackTraceTest {
 
         assertThat(front.find(-2L)).hasSize(VERTEX_COUNT);
         assertThat(front.verifyGraph().hasDifferences()).isFalse();
+    }
+
+    /** The added node takes over the replicas of the decommissioned one, so it also has an abandoned metadata log. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void abandonedDecommissionStopsNoNode(int nodeIndex) {
+        SimulatedNode addedNode = addStorageNode();
+        decommissionNode(cluster.storageNodes.get(3));
+        decommissionNode(cluster.storageNodes.get(nodeIndex));
+        cluster.runForSeconds(10);
+        splits.stopFronts();
+        restoreCopies();
+        copies.keySet().forEach(SimulatedNode::forbidFailure);
+        writeCurrentHistory();
+
+        cutPowerWithLateNode();
+
+        assertCurrentHistory();
+        assertThat(cluster.storageNodes).allMatch(SimulatedNode::isRunning);
+        assertThat(front.view.getMap().findNode(addedNode.getName())).isNotNull();
+    }
+
+    @Test
+    void abandonedConsentToDataLossEndsNoPartition() {
+        addStorageNode();
+        decommissionNode(cluster.storageNodes.get(3));
+        decommissionNode(cluster.storageNodes.get(0));
+        for (SimulatedNode node : cluster.storageNodes.subList(1, 3)) {
+            node.crash();
+            node.wipeDisk();
+            cluster.startStorageNode(node);
+        }
+        for (int pollCount = 0; pollCount < 20; pollCount++) {
+            cluster.runForSeconds(1);
+            MajorityRecovery.Request request = new MajorityRecovery.Request(
+                    List.of(), List.of(-1, 0, 1), cluster.simulation.getEpochMillis() / 1000);
+            front.run(() -> front.view.createMajorityRecovery().poll(request));
+        }
+        front.setAll(VERTEX_COUNT, -1L);
+        splits.stopFronts();
+        restoreCopies();
+        copies.keySet().forEach(SimulatedNode::forbidFailure);
+        writeCurrentHistory();
+
+        cutPowerWithLateNode();
+
+        assertCurrentHistory();
+    }
+
+    private void decommissionNode(SimulatedNode node) {
+        node.expectFailure("was decommissioned");
+        for (int pollCount = 0; !pollDecommission(node); pollCount++) {
+            assertThat(pollCount).isLessThan(60);
+            cluster.runForSeconds(1);
+        }
+        node.kill();
+    }
+
+    private boolean pollDecommission(SimulatedNode node) {
+        return front.run(() -> front.view
+                .decommissionNode(node.getName())
+                .handle((progress, error) -> error == null && progress.state() == Decommission.State.REMOVED));
     }
 
     private SimulatedNode addStorageNode() {
