@@ -12,3 +12,6 @@ an export numbers its files above those that exist. An upload that the server is
 **Cost.** Six requests per written file, not two. After a failover, the numbers of an export's files on S3 do not start at 0.
 
 **Tests.** `S3DirectoryTest.stalledExportChangesNoFileOfItsSuccessor`.
+
+The first version failed jobs under the tester's random S3 faults: the retry of a completion whose response was lost got `NoSuchUpload`. That now counts as completed while the marker exists, and the read-back checks it.
+The same run showed that a failed write of `UNFINISHED/job` released the snapshot although the file was stored, so `--resume` failed. The pins are now kept; that change has no test of its own.

@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadResponse;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.utils.Md5Utils;
 
@@ -87,10 +88,16 @@ final class S3Upload extends OutputStream {
             uploadPart();
         }
         claim.checkMarker();
-        file.call(client -> client.completeMultipartUpload(request -> request.bucket(file.bucket)
-                .key(file.key)
-                .uploadId(uploadId)
-                .multipartUpload(upload -> upload.parts(parts))));
+        CompleteMultipartUploadResponse response =
+                file.callUnlessMissing(client -> client.completeMultipartUpload(request -> request.bucket(file.bucket)
+                        .key(file.key)
+                        .uploadId(uploadId)
+                        .multipartUpload(upload -> upload.parts(parts))));
+        if (response == null) {
+            // Unless a successor has aborted the upload, an attempt whose response was lost has completed it. Callers
+            // read the file back.
+            claim.checkMarker();
+        }
         deleteRecord();
     }
 

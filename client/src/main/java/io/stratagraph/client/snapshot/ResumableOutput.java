@@ -63,10 +63,11 @@ public final class ResumableOutput {
             throws IOException, InterruptedException {
         R result;
         try {
+            // A write that fails may still have stored the job file.
+            snapshot.setRetainsPins(true);
             output.writeFile(
                     OutputDirectory.STATE_DIRECTORY + "/" + JOB_FILE,
                     STATE_CODEC.toBytes(new JobState(description, snapshot.getSession())));
-            snapshot.setRetainsPins(true);
             result = job.writeFiles(snapshot, output);
         } catch (IOException | UncheckedIOException | CommandException e) {
             if (output.isRevoked()) {

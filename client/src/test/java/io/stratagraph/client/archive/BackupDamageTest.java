@@ -128,7 +128,7 @@ class BackupDamageTest {
                 victims.clear();
                 Fault fault = faults.get(random.nextInt(faults.size()));
                 AtomicInteger remainingCount = new AtomicInteger(uploadIndex);
-                server.faultSelector = request -> request.method().equals("PUT")
+                server.faultSelector = request -> (request.method().equals("PUT") || request.completesUpload())
                                 && !request.key().contains("UNFINISHED")
                                 && !request.key().endsWith("changes.cursor")
                                 && remainingCount.getAndDecrement() == 0

@@ -13,6 +13,7 @@ import io.stratagraph.client.files.Location;
 import io.stratagraph.client.load.CsvLoader;
 import io.stratagraph.client.load.CsvOptions;
 import io.stratagraph.model.ElementId;
+import io.stratagraph.model.graph.PropertyValue;
 import io.stratagraph.model.graph.VertexRecord;
 import java.io.IOException;
 import java.util.List;
@@ -96,17 +97,17 @@ class S3DirectoryTest {
                 request -> isStalled.test(request) && hasStalled.complete(true) ? continuation.join() : Fault.NONE;
         Location directory = server.getLocation("export");
         OutputDirectory first = Objects.requireNonNull(OutputDirectory.tryClaimEmpty(directory));
-        FutureTask<?> firstExport = new FutureTask<>(() -> exportGraph(first));
+        FutureTask<?> firstExport = new FutureTask<>(() -> exportGraph(first, 1));
         Thread.startVirtualThread(firstExport);
         hasStalled.join();
 
         OutputDirectory second = OutputDirectory.takeOver(directory);
-        exportGraph(second);
+        exportGraph(second, 2);
         Map<String, byte[]> expectedFiles = getDataFiles();
         continuation.complete(Fault.NONE);
 
         assertThatThrownBy(firstExport::get).isInstanceOf(ExecutionException.class);
-        assertThat(getDataFiles()).isEqualTo(expectedFiles).hasSize(1);
+        assertThat(getDataFiles()).isEqualTo(expectedFiles).hasSize(2);
     }
 
     private Map<String, byte[]> getDataFiles() {
@@ -115,11 +116,15 @@ class S3DirectoryTest {
         return files;
     }
 
-    /** Exports one partition. Its first replica fails, which leaves an incomplete file. */
-    private static GraphExporter.Summary exportGraph(OutputDirectory output) throws IOException, InterruptedException {
+    /** Exports one partition as {@code fileCount} files, since a new column starts a file. Its first replica fails, which leaves an incomplete file. */
+    private static GraphExporter.Summary exportGraph(OutputDirectory output, int fileCount)
+            throws IOException, InterruptedException {
         MemorySnapshot graph = new MemorySnapshot(
                 IntStream.range(0, 100)
-                        .mapToObj(id -> new VertexRecord(ElementId.of(id), "card", Map.of()))
+                        .mapToObj(id -> new VertexRecord(
+                                ElementId.of(id),
+                                "card",
+                                fileCount == 2 && id >= 50 ? Map.of("late", List.of(PropertyValue.of(1))) : Map.of()))
                         .toList(),
                 List.of());
         return new GraphExporter(List.of(), List.of())
