@@ -8,6 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All disks return to copies and the group continues. Later, voter B returns with its disk of the abandoned history. */
 class AbandonedHistoryTest {
@@ -42,6 +43,32 @@ class AbandonedHistoryTest {
 
     @Test
     void abandonedEpochDoesNotEndTheCurrentHistory() {
+        LogPosition entry = restartWithAbandonedEpoch();
+
+        assertThat(group.findLeaders("LA")).hasSize(1);
+        LogPosition laterEntry = group.propose(group.findLeaders("LA").getFirst());
+        group.run(VOTERS);
+        assertThat(List.of("L", "A"))
+                .allMatch(name -> group.isCommitted(name, entry) && group.isCommitted(name, laterEntry));
+    }
+
+    @Test
+    @ExpectedToFail(
+            "A wrong clock must not erase the survivor of an accepted loss, so the operator empties the directory")
+    void voterOfAnAbandonedEpochCatchesUp() {
+        LogPosition entry = restartWithAbandonedEpoch();
+
+        assertThat(group.isCommitted("B", entry)).isTrue();
+    }
+
+    @Test
+    void clockOutsideItsRangeGivesNoNumber() {
+        assertThat(Terms.getClockNumber(0)).isZero();
+        assertThat(Terms.getClockNumber(Long.MAX_VALUE)).isZero();
+    }
+
+    /** Returns an entry of the current history. */
+    private LogPosition restartWithAbandonedEpoch() {
         group.run("B");
         group.dropMessages();
         group.getReplica("B").acceptDataLoss(group.describeSurvivors("B"), group.getEpochSeconds());
@@ -52,18 +79,7 @@ class AbandonedHistoryTest {
 
         group.restart("B", abandonedDisk);
         group.run(VOTERS);
-
-        assertThat(group.findLeaders("LA")).hasSize(1);
-        LogPosition laterEntry = group.propose(group.findLeaders("LA").getFirst());
-        group.run(VOTERS);
-        assertThat(List.of("L", "A"))
-                .allMatch(name -> group.isCommitted(name, entry) && group.isCommitted(name, laterEntry));
-    }
-
-    @Test
-    void clockOutsideItsRangeGivesNoNumber() {
-        assertThat(Terms.getClockNumber(0)).isZero();
-        assertThat(Terms.getClockNumber(Long.MAX_VALUE)).isZero();
+        return entry;
     }
 
     private LogPosition restoreCopiesAndCommit() {
