@@ -23,6 +23,7 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [deferred-resume](decisions/deferred-resume.md) | Why a restarted metadata majority waits for a running voter |
 | [memory-snapshots](decisions/memory-snapshots.md) | Which restored machines a replica can notice, and why not all |
 | [evidence-of-lost-writes](decisions/evidence-of-lost-writes.md) | Index positions and periodic commits as evidence; the limits that remain |
+| [order-of-histories](decisions/order-of-histories.md) | Epochs and terms from the wall clock, so that an abandoned history loses |
 | [deactivating-an-absent-replica](decisions/deactivating-an-absent-replica.md) | Surviving a reboot while another machine is down |
 | [write-path-on-storage](decisions/write-path-on-storage.md) | The profile of a write against the roofline |
 | [write-path-round-trips](decisions/write-path-round-trips.md) | A write's profile on all tiers, and the gain of each change |
