@@ -59,10 +59,6 @@ final class PackedChanges {
                         .sum()));
     }
 
-    static long sumAllocatedBytes(List<PackedChanges> parts) {
-        return parts.stream().mapToLong(PackedChanges::getAllocatedBytes).sum();
-    }
-
     /** Returns the entries from {@code from} to {@code to - 1}, without spare capacity. */
     PackedChanges copyRange(int from, int to) {
         PackedChanges copy = new PackedChanges(to - from, offsets[to] - offsets[from]);

@@ -92,7 +92,7 @@ final class ResidencyManager {
                     && nowNanos - usage.nextLoadNanos >= 0
                     && index.tryStartResidency()) {
                 loadingIndex = index;
-                loop.execute(() -> readPages(index, index.getPrefix(), new ArrayList<>()));
+                loop.execute(() -> readPages(index, index.getPrefix(), new ArrayList<>(), 0));
             }
             residentBytes += index.getResidentBytes();
         }
@@ -102,17 +102,21 @@ final class ResidencyManager {
         return indexBytes > maxIndexBytes || retiredBytes + residentBytes + indexBytes > budgetBytes;
     }
 
-    private void readPages(IndexPostings index, byte[] fromKey, List<PackedChanges> pages) {
+    private void readPages(IndexPostings index, byte[] fromKey, List<PackedChanges> pages, long heapBytes) {
         byte[] prefix = index.getPrefix();
         loop.runInBackground(() -> readPage(prefix, fromKey)).whenComplete((page, error) -> {
-            if (error != null || !usages.containsKey(index) || exceedsLimits(PackedChanges.sumAllocatedBytes(pages))) {
+            if (error != null || !usages.containsKey(index) || exceedsLimits(heapBytes)) {
                 finishLoad(index, null);
             } else if (page.size() == 0) {
                 finishLoad(index, ChangeBuffer.wrap(pages));
             } else {
                 pages.add(page);
                 byte[] lastKey = StoreKeys.getPostingKey(prefix, page.copyPosting(page.size() - 1));
-                readPages(index, Arrays.copyOf(lastKey, lastKey.length + 1), pages);
+                readPages(
+                        index,
+                        Arrays.copyOf(lastKey, lastKey.length + 1),
+                        pages,
+                        heapBytes + ResidentPostings.estimateHeapBytes(page));
             }
         });
     }

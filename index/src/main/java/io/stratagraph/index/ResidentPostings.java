@@ -17,8 +17,11 @@ import org.jspecify.annotations.Nullable;
 record ResidentPostings(PackedChanges overlay, @Nullable ChangeBuffer base) {
     static final ResidentPostings LOADING = new ResidentPostings(PackedChanges.EMPTY, null);
 
-    /** A segment is split when it has twice this many bytes of postings. */
-    static final int SEGMENT_BYTES = 512 << 10;
+    /** G1 gives an array of this size whole regions, which on a small heap have 1 MiB, and so may waste as much again. */
+    private static final int HUMONGOUS_BYTES = 512 << 10;
+
+    /** A segment is split when it has twice this many bytes of postings, which is below {@link #HUMONGOUS_BYTES}. */
+    static final int SEGMENT_BYTES = 224 << 10;
 
     /** Each write-back copies the overlay, and a segment when it is no longer this many times larger than its changes. */
     private static final int BASE_TO_OVERLAY_RATIO = 16;
@@ -41,7 +44,23 @@ record ResidentPostings(PackedChanges overlay, @Nullable ChangeBuffer base) {
     }
 
     long getByteCount() {
-        return overlay.getAllocatedBytes() + (base == null ? 0 : PackedChanges.sumAllocatedBytes(base.getLeaves()));
+        return estimateHeapBytes(overlay)
+                + (base == null
+                        ? 0
+                        : base.getLeaves().stream()
+                                .mapToLong(ResidentPostings::estimateHeapBytes)
+                                .sum());
+    }
+
+    /** Includes the copy of its first posting by which {@code segment} is found. */
+    static long estimateHeapBytes(PackedChanges segment) {
+        long postingBytes = segment.getPostingBytes();
+        long copiedBytes = postingBytes / Math.max(1, segment.size());
+        return segment.getAllocatedBytes() + estimateWaste(postingBytes) + copiedBytes + estimateWaste(copiedBytes);
+    }
+
+    private static long estimateWaste(long arrayBytes) {
+        return arrayBytes < HUMONGOUS_BYTES ? 0 : arrayBytes;
     }
 
     /** Moves entries of {@code overlay} into those {@code segments} that have many of them. */

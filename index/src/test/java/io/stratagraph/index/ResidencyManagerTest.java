@@ -40,6 +40,25 @@ class ResidencyManagerTest {
         assertThat(manager.getResidentBytes()).isGreaterThan(MAX_INDEX_BYTES);
     }
 
+    /** With regions of 1 MiB, each array of 600 KB takes one: the posting's, and that of the key by which its segment is found. */
+    @Test
+    void countsTheHeapThatLongPostingsTake() {
+        IndexPostings index = store.resetIndex(0);
+        for (long vertex = 0; vertex < 10; vertex++) {
+            byte[] key = IndexKeys.encodeStringPrefix(IndexKeys.STRING, "x".repeat(600_000));
+            index.apply(new IntentRecord(0, ElementId.of(vertex), key, true, 1));
+        }
+        index.markBuilt(0);
+        simulation.await(store.writeBack());
+        ResidencyManager manager = new ResidencyManager(runtime.getLoop(), store.getKeyValueStore(), 15 << 20);
+
+        IntStream.range(0, 10).forEach(_ -> searchIndex(index));
+        runtime.getLoop().execute(() -> manager.update(List.of(index)));
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(index.isResident()).isFalse();
+    }
+
     private IndexPostings buildIndex(int indexId, int vertexCount) {
         IndexPostings index = store.resetIndex(indexId);
         for (long vertex = 0; vertex < vertexCount; vertex++) {
