@@ -480,6 +480,9 @@ class AccessTest {
         assertThat(https.post("/gremlin/explain", body, reader).statusCode()).isEqualTo(200);
         assertThat(https.post("/gremlin/profile", body, reader).statusCode()).isEqualTo(403);
         assertThat(https.postScript("g.inject(g.addV('explained').next()).explain()", reader)
+                        .body())
+                .contains("INVALID_REQUEST: explain() would run");
+        assertThat(https.postScript("g.inject(g.addV('explained').next())", reader)
                         .statusCode())
                 .isEqualTo(403);
         assertThat(https.postScript("g.V().label()", reader).body()).doesNotContain("explained");
