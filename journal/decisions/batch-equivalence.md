@@ -22,7 +22,9 @@ Safety needs only the first half: `ReadSet.validateAllReads`. The rest keeps the
 - After k conflicts in a row of such batches, the next 2^(k-1) - 1 of these requests, at most 31, run alone with their own isolation. One conflict thus costs one retry, as any other does.
 - A request that searches under snapshot isolation runs alone, as every other searching request does. In a shared batch its search would involve every partition.
 
+- For a second after a conflict at a locked vertex, its leader [gives blind writes a turn](../bugs/transaction/weak-reads-refused-beside-blind-writes.md) between the holders of the advisory lock. I first took the single requests for enough; a tester measured up to 57% refused.
+
 ## Cost
 
-Nothing for requests without weak reads, or while nobody else writes what they read. While blind writes change a weakly read key during most batches, those requests commit about one per three round trips, and the excess is refused as `RETRYABLE:`.
-In the simulator, with round trips of 2 to 4 ms, 167 such increments a second for 2 s beside 250 blind writes a second all committed within their 20 s. I did not measure the highest rate on real processes. The fraud check has no read-modify-write.
+Nothing for requests without weak reads, or while nobody else writes what they read. Otherwise a blind write of the contended vertex waits for one batch, at most 100 ms.
+If blind writes keep changing a weakly read key of *another* vertex, those requests commit about one per three round trips, and the excess is refused as `RETRYABLE:`. The fraud check has no read-modify-write.

@@ -257,7 +257,7 @@ final class ContendedBatch {
         List<QueuedWrite> readers = included.stream()
                 .filter(entry -> ContendedWrites.readsKey(entry.expectedReads(), key))
                 .toList();
-        ElementId conflicting = key instanceof ElementId vertex ? vertex : ContendedWrites.findReadVertex(failed);
+        ElementId conflicting = failed.findConflictVertex();
         if (readers.size() < included.size() || !queue.vertex.equals(conflicting)) {
             readers.forEach(entry -> entry.request().setConflictKey(key));
             if (key instanceof ReadCondition read) {

@@ -126,8 +126,7 @@ final class ContendedWrites {
             return false;
         }
         ReadCondition failed = aborted.abort.failedCondition();
-        ElementId conflicting =
-                failed instanceof ReadCondition.VertexExistence existence ? existence.vertex() : findReadVertex(failed);
+        ElementId conflicting = failed == null ? null : failed.findConflictVertex();
         for (ReadCondition condition : attempt.getWriteState().reads().collectConditions()) {
             if (conflicting != null && conflicting.equals(findRewrittenVertex(attempt, condition))) {
                 queues.computeIfAbsent(conflicting, VertexQueue::new).addRequest(request, attempt);
@@ -145,22 +144,12 @@ final class ContendedWrites {
     /** {@code key} is a vertex or a result of {@link #widenRead}. */
     static boolean readsKey(List<ReadCondition> reads, Object key) {
         return reads.stream()
-                .anyMatch(read -> key.equals(key instanceof ElementId ? findReadVertex(read) : widenRead(read)));
-    }
-
-    static @Nullable ElementId findReadVertex(@Nullable ReadCondition condition) {
-        return switch (condition) {
-            case ReadCondition.Property property -> property.vertex();
-            case ReadCondition.AllProperties properties -> properties.vertex();
-            case ReadCondition.Adjacency list -> list.neighbor() == null ? list.vertex() : null;
-            case ReadCondition.AdjacencyRange range -> range.list().vertex();
-            case null, default -> null;
-        };
+                .anyMatch(read -> key.equals(key instanceof ElementId ? read.findReadVertex() : widenRead(read)));
     }
 
     /** Returns the vertex whose properties or edges {@code condition} read, if {@code attempt} also writes some of them. */
     private static @Nullable ElementId findRewrittenVertex(GraphTransaction attempt, ReadCondition condition) {
-        ElementId vertex = findReadVertex(condition);
+        ElementId vertex = condition.findReadVertex();
         if (vertex == null) {
             return null;
         }

@@ -19,6 +19,22 @@ public sealed interface ReadCondition
                 ReadCondition.AssumedVertex {
     int getSlot();
 
+    /** Returns the vertex of which this reads properties or a list of edges, or null. */
+    default @Nullable ElementId findReadVertex() {
+        return switch (this) {
+            case Property property -> property.vertex();
+            case AllProperties properties -> properties.vertex();
+            case Adjacency list -> list.neighbor() == null ? list.vertex() : null;
+            case AdjacencyRange range -> range.list().vertex();
+            case VertexExistence _, Claim _, EdgeHalf _, AssumedVertex _ -> null;
+        };
+    }
+
+    /** Like {@link #findReadVertex}, for the failed condition of a conflict. One with a lock names only the vertex. */
+    default @Nullable ElementId findConflictVertex() {
+        return this instanceof VertexExistence existence ? existence.vertex() : findReadVertex();
+    }
+
     /** Whether the vertex exists, and its label. Only creating and dropping it write this. */
     record VertexExistence(ElementId vertex) implements ReadCondition {
         @Override

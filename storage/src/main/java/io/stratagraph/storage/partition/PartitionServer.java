@@ -54,7 +54,7 @@ final class PartitionServer {
         AdvisoryLocks advisoryLocks = new AdvisoryLocks(runtime.getLoop());
         rpc.register(TransactionMethods.ACQUIRE_ADVISORY_LOCK, (_, lock) -> advisoryLocks.acquire(lock));
         rpc.registerOneWay(TransactionMethods.RELEASE_ADVISORY_LOCK, (_, lock) -> advisoryLocks.release(lock));
-        rpc.register(TransactionMethods.PREPARE, this::prepare);
+        rpc.register(TransactionMethods.PREPARE, (peer, request) -> prepare(peer, request, advisoryLocks));
         rpc.register(
                 TransactionMethods.FENCE,
                 (_, request) -> callLeader(request.partition(), leader -> leader.fenceTransaction(request.key())));
@@ -120,13 +120,14 @@ final class PartitionServer {
         return leader == null ? HistoryMethods.MarkResponse.UNAVAILABLE : leader.history.checkMark(request);
     }
 
-    private CompletableFuture<PrepareResponse> prepare(RpcPeer peer, PrepareRequest request) {
+    private CompletableFuture<PrepareResponse> prepare(
+            RpcPeer peer, PrepareRequest request, AdvisoryLocks advisoryLocks) {
         PartitionLeader leader = host.findLeader(request.partition());
         return leader == null
                 ? completedFuture(new PrepareResponse(
                         new TransactionStatus.NotLeader(host.getLeaderHint(request.partition())), 0))
                 : leader.prepares
-                        .prepare(peer, request)
+                        .prepare(peer, request, advisoryLocks)
                         .thenApply(status -> new PrepareResponse(
                                 status, TimeUnit.NANOSECONDS.toMillis(leader.term.getQueueDelayNanos())));
     }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.EdgeKey;
+import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.query.language.Query;
@@ -69,13 +71,14 @@ class BatchEquivalenceTest {
         startCluster(seed);
         List<Snapshot> snapshots = new ArrayList<>();
         Front writer = cluster.addFront(false);
-        // With the short period, nearly every shared batch conflicts.
-        int writePeriodMillis = seed % 2 == 0 ? 40 : 4;
-        repeat(
-                writePeriodMillis,
-                2_000,
-                version -> writer.startWrite(transaction ->
+        List<CompletableFuture<Void>> writes = new ArrayList<>();
+        repeat(seed % 2 == 0 ? 40 : 2, 2_000, version -> {
+            // Concurrent blind writes may commit in either order.
+            if (writes.isEmpty() || writes.getLast().isDone()) {
+                writes.add(writer.startWrite(transaction ->
                         transaction.setProperty(ElementId.of(counter), "version", Front.toProperties((long) version))));
+            }
+        });
         String readBoth = ".union(values('count'), values('version'))";
         repeat(
                 1,
@@ -83,7 +86,7 @@ class BatchEquivalenceTest {
                 _ -> runner.front
                         .startRead(TIMEOUT, transaction -> startScript(transaction, "g.V(%d)".formatted(counter)))
                         .thenAccept(results -> snapshots.add(toSnapshot((Vertex) results.getFirst(), 0))));
-        repeat(6, 2_000, _ -> {
+        repeat(2, 2_000, _ -> {
             if (random.nextBoolean()) {
                 send(Isolation.SERIALIZABLE, TIMEOUT, createIncrement())
                         .thenAccept(results -> snapshots.add(toSnapshot((Vertex) results.getFirst(), 1)));
@@ -193,6 +196,48 @@ class BatchEquivalenceTest {
                 .containsExactly("SUCCESS", "SUCCESS", "RETRYABLE", "CONSTRAINT_VIOLATION", "INVALID_REQUEST");
         assertThat(requestCounts.values()).anyMatch(count -> count > 1);
         assertThat(differences).isEmpty();
+    }
+
+    /** Single requests would commit about 100 times a second. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsItsRateBesideBlindWritesOfWhatItReads(boolean readsEdges) {
+        startCluster(1);
+        Front writer = cluster.addFront(false);
+        long buyer = findVertex(id -> getPartition(id) != getPartition(counter));
+        Duration timeout = Duration.ofSeconds(2);
+        repeat(
+                2,
+                3_000,
+                _ -> requests.add(writer.startTransaction(timeout, transaction -> {
+                    if (readsEdges) {
+                        transaction.addEdge(new EdgeRecord(
+                                new EdgeKey(
+                                        ElementId.of(buyer),
+                                        "paid",
+                                        ElementId.of(counter),
+                                        ElementId.of(random.nextLong()),
+                                        false),
+                                Map.of()));
+                    } else {
+                        transaction.setProperty(ElementId.of(counter), "version", Front.toProperties(1L));
+                    }
+                    return CompletableFuture.completedFuture(null);
+                })));
+        repeat(
+                1,
+                3_000,
+                _ -> send(
+                        readsEdges ? Isolation.SNAPSHOT : Isolation.SERIALIZABLE,
+                        timeout,
+                        createIncrement() + (readsEdges ? ".inE('paid').limit(10).count()" : "")));
+        waitForRequests();
+
+        assertThat(requests.stream()
+                        .filter(CompletableFuture::isCompletedExceptionally)
+                        .map(CompletableFuture::exceptionNow)
+                        .limit(3))
+                .isEmpty();
     }
 
     @Test

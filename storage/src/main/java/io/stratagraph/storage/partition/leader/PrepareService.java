@@ -1,7 +1,9 @@
 package io.stratagraph.storage.partition.leader;
 
+import io.stratagraph.model.ElementId;
 import io.stratagraph.model.SlotRange;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.graph.ReadCondition;
 import io.stratagraph.protocol.storage.ReadOperation;
 import io.stratagraph.protocol.transaction.AbortReason;
 import io.stratagraph.protocol.transaction.PrepareRecord;
@@ -10,9 +12,12 @@ import io.stratagraph.protocol.transaction.TransactionMethods.ConfirmRequest;
 import io.stratagraph.protocol.transaction.TransactionMethods.PrepareRequest;
 import io.stratagraph.protocol.transaction.TransactionStatus;
 import io.stratagraph.protocol.transaction.TransactionStatus.Aborted;
+import io.stratagraph.runtime.Cancellable;
+import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.RpcPeer;
 import io.stratagraph.runtime.work.WorkClass;
 import io.stratagraph.storage.partition.lock.AccessSet;
+import io.stratagraph.storage.partition.lock.AdvisoryLocks;
 import io.stratagraph.storage.partition.lock.Blocker;
 import io.stratagraph.storage.partition.lock.LockRequest;
 import io.stratagraph.storage.partition.lock.PendingTransaction;
@@ -56,7 +61,19 @@ public final class PrepareService {
         @Nullable
         PrepareLoader loader;
 
+        @Nullable
+        AdvisoryLocks advisoryLocks;
+
+        AdvisoryLocks.@Nullable Turn turn;
+
+        void endTurn() {
+            if (turn != null) {
+                turn.close();
+            }
+        }
+
         void releaseRows() {
+            endTurn();
             if (loader != null) {
                 loader.close();
             }
@@ -77,7 +94,8 @@ public final class PrepareService {
         this.lockSlices = new SliceQueue(task -> term.context.loop().execute(WorkClass.COMMIT, task));
     }
 
-    public CompletableFuture<TransactionStatus> prepare(RpcPeer coordinator, PrepareRequest request) {
+    public CompletableFuture<TransactionStatus> prepare(
+            RpcPeer coordinator, PrepareRequest request, AdvisoryLocks advisoryLocks) {
         PrepareRecord record = request.record();
         CompletableFuture<TransactionStatus> known = findResponse(record.key());
         if (known != null) {
@@ -89,6 +107,7 @@ public final class PrepareService {
         }
         Vote vote = openVote(record.key());
         vote.returnsIntents = request.returnsIntents();
+        vote.advisoryLocks = advisoryLocks;
         vote.loader = new PrepareLoader(term, record, new Admission(vote, coordinator, request));
         vote.loader.start();
         return vote.response;
@@ -190,6 +209,11 @@ public final class PrepareService {
     private CompletableFuture<TransactionStatus> reject(TransactionKey key, Vote vote, Aborted rejection) {
         AbortReason reason = rejection.reason() == AbortReason.READ_LOCKED ? AbortReason.CONFLICT : rejection.reason();
         term.context.metrics().countRejection(rejection.reason());
+        ReadCondition failed = rejection.failedCondition();
+        ElementId vertex = reason == AbortReason.CONFLICT && failed != null ? failed.findConflictVertex() : null;
+        if (vertex != null && vote.advisoryLocks != null) {
+            vote.advisoryLocks.recordConflict(vertex);
+        }
         vote.rejection = rejection;
         vote.releaseRows();
         term.lockManager.withdraw(key);
@@ -233,8 +257,27 @@ public final class PrepareService {
                         .updateApplyCost(contents)
                         .getRewriteBytes());
             } else {
-                run();
+                waitForTurn(contents);
             }
+        }
+
+        /** Leaves half of the waiting time for the locks of the holder whose turn came before. */
+        private void waitForTurn(PrepareLoader.Contents contents) {
+            AdvisoryLocks.Turn turn = Objects.requireNonNull(vote.advisoryLocks)
+                    .openTurn(term.state.getPartition(), contents.mutations(), contents.conditions());
+            vote.turn = turn;
+            if (turn == null || turn.getStart().isDone()) {
+                run();
+                return;
+            }
+            EventLoop loop = term.context.loop();
+            Cancellable timeout = loop.schedule(
+                    Math.max(0, deadlineNanos - term.getNanos()) / 2,
+                    () -> turn.getStart().complete(null));
+            turn.getStart().thenRun(() -> {
+                timeout.cancel();
+                loop.execute(WorkClass.COMMIT, this);
+            });
         }
 
         /** A front server repeats a commit that this rejects, as it does during the freeze, so the client only waits. */
@@ -344,6 +387,7 @@ public final class PrepareService {
                             prepared, contents.accessSets(), term.getNanos(), coordinator, Phase.PROPOSED),
                     contents.searches());
             term.batcher.append(new Command.Prepare(prepared));
+            vote.endTurn();
         }
 
         @Override
