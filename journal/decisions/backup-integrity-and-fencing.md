@@ -1,6 +1,6 @@
 # Integrity of backups, and fences for commands
 
-Testers, all models, showed that backups trusted what a server returned or listed, and that stalled commands and delayed requests could still write. Each bug has its file in `bugs/client`. No option was timed.
+Testers, all models, showed that backups trusted what a server returned or listed, and that stalled commands and delayed requests could still write. Each bug has its file in `bugs/client`. The rejected options were not timed.
 
 ## Verifying what a restore uses
 
@@ -38,6 +38,15 @@ The SDK asks for Netty 4.1.142. It runs on 4.1.141, so that the servers keep the
 | Keep a lease until it is refused | The batches in flight are sent twice every 5 s, and one that takes 5 s to upload never arrives |
 | A header with the duration | A server of 0.4.0 ignores it |
 | **Add to the clock reading in the lease** | Works with 0.4.0. The lease is no secret, so its layout becomes part of the protocol |
+
+## Cost
+
+The commands of 0.4.0 and 0.5.0 ran alternately against one small cluster on a shared machine. The differences are within the noise.
+
+| Command | 0.4.0, s | 0.5.0, s |
+| --- | --- | --- |
+| `load` of 200,000 vertices | 5.1 (cold), 2.8, 2.9, 3.0 | 3.1, 2.8, 3.3 |
+| `backup create` of 1.4 million, to a local directory | 5.3, 3.9, 3.9 | 3.9, 3.5, 4.2 |
 
 ## Leads that were not tried
 

@@ -8,6 +8,6 @@
 
 **Fix.** `-XX:NewRatio=7`, and every command logs to standard error.
 
-**Cost.** Above a heap of 4 GiB the young generation may grow beyond 512 MiB. The speed was not measured.
+**Cost.** Above a heap of 4 GiB the young generation may grow beyond 512 MiB. A small backup takes as long as before; a large one was not measured.
 
 **Tests.** `LauncherTest`.
