@@ -44,6 +44,7 @@ class LargeVertexJobsTest {
         try (TestCluster cluster = startCluster()) {
             GraphTraversalSource g = cluster.connect(0);
             addVertices(g, 1_000, 1, 120_000);
+            g.V(0L).as("vertex").addE("uses").to("vertex").iterate();
 
             cluster.runSuccessfully("components", "--edge-labels=uses", "--min-size=1", "--write-property=ring");
 
