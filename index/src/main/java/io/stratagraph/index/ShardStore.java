@@ -79,7 +79,11 @@ final class ShardStore {
         this.maxRetiredBytes = cacheBytes / CACHE_BYTES_PER_RETIRED_BYTE;
         byte[] stored = store.get(StoreKeys.getCheckpointKey(shardId));
         this.writtenCheckpoint = stored == null ? Checkpoint.EMPTY : Checkpoint.CODEC.fromBytes(stored);
-        this.durableCheckpoint = writtenCheckpoint;
+        // A shard that is opened again in the same process reads a checkpoint that may not be on the disk yet.
+        this.durableCheckpoint = Checkpoint.EMPTY;
+        if (stored != null) {
+            flushCheckpoint(writtenCheckpoint);
+        }
         byte[] storedMarks = store.get(StoreKeys.getMarksKey(shardId));
         if (storedMarks != null) {
             marks.putAll(LogMarks.CODEC.fromBytes(storedMarks).marks());
@@ -223,11 +227,14 @@ final class ShardStore {
         hasUnflushedDiscard = false;
         lastFlushNanos = runtime.getLoop().getNanos();
         writeBack().thenRun(() -> {
-            Checkpoint checkpoint = writtenCheckpoint;
-            if (!checkpoint.equals(durableCheckpoint)) {
-                store.flush().thenRun(() -> durableCheckpoint = checkpoint);
+            if (!writtenCheckpoint.equals(durableCheckpoint)) {
+                flushCheckpoint(writtenCheckpoint);
             }
         });
+    }
+
+    private void flushCheckpoint(Checkpoint checkpoint) {
+        store.flush().thenRun(() -> durableCheckpoint = checkpoint);
     }
 
     /** Starts no further batch, and completes once none is being written. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.IntentRecord;
 import io.stratagraph.model.schema.IndexType;
+import io.stratagraph.runtime.KeyValueStore;
 import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.simulation.Simulation;
 import java.time.Duration;
@@ -14,9 +15,10 @@ import org.junit.jupiter.api.Test;
 class ShardStoreTest {
     private final Simulation simulation = new Simulation(1);
     private final NodeRuntime runtime = simulation.addNode("index1").start();
+    private final KeyValueStore keyValueStore = runtime.openStore("index");
     private long position;
-    private final ShardStore store = new ShardStore(
-            runtime, runtime.openStore("index"), 0, 1 << 20, () -> Map.of(0, new Checkpoint.Position(0, position)));
+    private final ShardStore store =
+            new ShardStore(runtime, keyValueStore, 0, 1 << 20, () -> Map.of(0, new Checkpoint.Position(0, position)));
 
     @Test
     void flushesAfterManyRecords() {
@@ -36,6 +38,19 @@ class ShardStoreTest {
         assertThat(advanceAndGetDurablePosition(1)).isZero();
         simulation.runFor(Duration.ofMinutes(5));
         assertThat(advanceAndGetDurablePosition(1)).isEqualTo(2);
+    }
+
+    @Test
+    void reportsAReopenedCheckpointAsDurableOnlyAfterAFlush() {
+        position = 5;
+        simulation.await(store.writeBack());
+        simulation.await(store.close());
+
+        ShardStore reopened = new ShardStore(runtime, keyValueStore, 0, 1 << 20, Map::of);
+
+        assertThat(reopened.getDurablePosition(0)).isZero();
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(reopened.getDurablePosition(0)).isEqualTo(5);
     }
 
     private long advanceAndGetDurablePosition(long recordCount) {
