@@ -15,6 +15,8 @@ A shared batch validates those reads, and blind writes take no advisory lock, so
 For a second after a conflict at a locked vertex, the leader holds each prepare that changes the vertex without reading it until the holder has released the lock. The next holder waits until those are proposed, so its timestamp includes them.
 No message changes, and no answer depends on it.
 
+That left 2 to 11% refused in the tester's script. Each time that the turns lapsed, two batches conflicted, and while the one single request after them was due, the queue estimated its wait as if all would run alone. It now does that only after five conflicts in a row.
+
 Rejected: queuing blind writes on the front server, which reaches only those of the same server.
 
 Cost: such a blind write waits for one batch, and at most 100 ms. Serializable batches, which blind writes starved in the same way, use the turns too.

@@ -234,10 +234,12 @@ final class ContendedWrites {
             if (entries.size() * meanBatchNanos <= maxWaitNanos) {
                 return true;
             }
+            // A few single requests precede a shared batch, unless those keep conflicting.
+            boolean runsAlone = entry.hasWeakReads() && (1L << weakConflictCount) > MAX_UNSHARED_COUNT;
             long waitNanos = 0;
             for (QueuedWrite queued : entries) {
                 if (Objects.equals(queued.group(), entry.group())) {
-                    waitNanos += canShareBatch(queued) ? meanBatchNanos / batchCapacity : meanBatchNanos;
+                    waitNanos += !runsAlone && isCombinable(queued) ? meanBatchNanos / batchCapacity : meanBatchNanos;
                 }
             }
             return waitNanos <= maxWaitNanos;
@@ -365,9 +367,11 @@ final class ContendedWrites {
         }
 
         private boolean canShareBatch(QueuedWrite entry) {
-            return entry.isCombinable()
-                    && !(entry.hasWeakReads() && unsharedCount > 0)
-                    && getRemainingNanos(entry) > MIN_SHARED_TIMEOUT_NANOS;
+            return isCombinable(entry) && !(entry.hasWeakReads() && unsharedCount > 0);
+        }
+
+        private boolean isCombinable(QueuedWrite entry) {
+            return entry.isCombinable() && getRemainingNanos(entry) > MIN_SHARED_TIMEOUT_NANOS;
         }
 
         private void finishBatch(long durationNanos) {
