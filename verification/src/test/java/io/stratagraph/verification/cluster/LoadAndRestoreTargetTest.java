@@ -230,6 +230,18 @@ class LoadAndRestoreTargetTest {
         target.runSuccessfully("backup", "restore", "--resume", "--expiry=omit", "--allow-drop", expired);
         assertThat(target.runSuccessfully("schema", "show")).doesNotContain("login");
         assertThat(target.runSuccessfully("query", "g.E().label()")).contains("used");
+
+        emptyTarget();
+        AdminProxy.runCommand(
+                target.getEndpoint(0),
+                RestoreBatch.END_OPERATION,
+                (_, body) -> body,
+                "backup",
+                "restore",
+                "--expiry=omit",
+                expired);
+        target.runSuccessfully("backup", "restore", "--resume", "--expiry=apply", expired);
+        assertThat(target.runSuccessfully("schema", "show")).contains("login");
     }
 
     @Test

@@ -33,15 +33,29 @@ final class SchemaApplier {
     }
 
     CompletableFuture<SchemaChange> applySchema(SchemaSpec spec, ApplyOptions options, Runnable cancellationCheck) {
-        return applySchema(spec, options, cancellationCheck, () -> CompletableFuture.completedFuture(null));
+        return applyAfterChecks(
+                spec, options, cancellationCheck, () -> describeRemovingRules(spec, options, cancellationCheck));
     }
 
-    /** Runs {@code precondition}, which may fail, after all slow checks. */
-    CompletableFuture<SchemaChange> applySchema(
+    /**
+     * Runs {@code precondition}, which may fail, after all slow checks. Searches for no expired elements, since a restore has its own consent
+     * for those.
+     */
+    CompletableFuture<SchemaChange> applyForRestore(
             SchemaSpec spec,
             ApplyOptions options,
             Runnable cancellationCheck,
             Supplier<CompletableFuture<?>> precondition) {
+        return applyAfterChecks(
+                spec, options, cancellationCheck, () -> precondition.get().thenApply(_ -> List.of()));
+    }
+
+    /** {@code lastCheck} yields the findings that need consent. */
+    private CompletableFuture<SchemaChange> applyAfterChecks(
+            SchemaSpec spec,
+            ApplyOptions options,
+            Runnable cancellationCheck,
+            Supplier<CompletableFuture<List<String>>> lastCheck) {
         return transactions
                 .runRead(computeDeadlineNanos(), transaction -> {
                     List<IndexDefinition> newIndexes = spec.applyTo(transaction.getSchema()).indexes().stream()
@@ -53,8 +67,7 @@ final class SchemaApplier {
                     return IndexLabelCheck.checkLabels(transaction.getReader(), newIndexes);
                 })
                 .thenCompose(_ -> checkRetention(spec))
-                .thenCompose(_ -> describeRemovingRules(spec, options, cancellationCheck))
-                .thenCompose(findings -> precondition.get().thenApply(_ -> findings))
+                .thenCompose(_ -> lastCheck.get())
                 .thenCompose(findings -> findings.isEmpty()
                         ? schemas.apply(spec, options, cancellationCheck)
                         : requireConsent(spec, options, findings))

@@ -39,7 +39,7 @@ public final class SchemaOperations {
                 JsonOperation.ofContext(
                         AdminProtocol.APPLY_RESTORE_SCHEMA,
                         Role.ADMIN,
-                        (request, context) -> applier.applySchema(
+                        (request, context) -> applier.applyForRestore(
                                 request.schema(),
                                 request.options(),
                                 context::throwIfCancelled,
