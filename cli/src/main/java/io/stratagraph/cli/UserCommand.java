@@ -90,6 +90,10 @@ final class UserCommand {
         if (password == null || password.length() < MIN_PASSWORD_LENGTH) {
             throw new CommandException("A password needs at least " + MIN_PASSWORD_LENGTH + " characters");
         }
+        // Both readers replace each malformed byte sequence with U+FFFD, which makes different passwords equal.
+        if (password.indexOf('\uFFFD') >= 0 || password.indexOf(0) >= 0) {
+            throw new CommandException("A password must be valid UTF-8, without the characters U+0000 and U+FFFD");
+        }
         return password;
     }
 }

@@ -59,6 +59,18 @@ class UserCommandTest {
     }
 
     @Test
+    void refusesAPasswordThatIsNotUtf8() {
+        InputStream originalInput = System.in;
+        System.setIn(new ByteArrayInputStream("pässword-1\n".getBytes(StandardCharsets.ISO_8859_1)));
+        try {
+            assertThat(runCommand(1, "user", "add", "bob", "--role=read", "--users=" + directory.resolve("users")))
+                    .contains("valid UTF-8");
+        } finally {
+            System.setIn(originalInput);
+        }
+    }
+
+    @Test
     void namesAMissingFile() {
         Path file = directory.resolve("absent");
         assertThat(runCommand(1, "user", "list", "--users=" + file)).isEqualTo(file + ": no such file or directory");

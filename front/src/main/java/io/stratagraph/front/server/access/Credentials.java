@@ -1,5 +1,7 @@
 package io.stratagraph.front.server.access;
 
+import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.UnicodeText;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +18,8 @@ public record Credentials(String userName, String password) {
         }
         String[] fields =
                 decodeBase64(header.substring(BASIC_PREFIX.length()).trim()).split(":", 2);
-        return fields.length == 2 ? new Credentials(fields[0], fields[1]) : null;
+        // The hash pads a password with zero bytes, so it would not tell one that ends in them from the rest.
+        return fields.length == 2 && fields[1].indexOf(0) < 0 ? new Credentials(fields[0], fields[1]) : null;
     }
 
     /** Parses a SASL PLAIN response (RFC 4616) in Base64; returns null if it is malformed. */
@@ -34,10 +37,11 @@ public record Credentials(String userName, String password) {
 
     private static String decodeBase64(String text) {
         try {
-            return text.length() > MAX_ENCODED_LENGTH
-                    ? ""
-                    : new String(Base64.getDecoder().decode(text), StandardCharsets.UTF_8);
-        } catch (IllegalArgumentException e) {
+            byte[] bytes = text.length() > MAX_ENCODED_LENGTH
+                    ? new byte[0]
+                    : Base64.getDecoder().decode(text);
+            return UnicodeText.decodeUtf8(bytes, 0, bytes.length);
+        } catch (IllegalArgumentException | StratagraphException _) {
             return "";
         }
     }
