@@ -96,6 +96,18 @@ class KnownDriverIssuesTest {
         }
     }
 
+    /** Over GraphBinary, driver 3.8 sends an {@code ArrayBuffer}, a {@code DataView} or a {@code Promise} as an empty map. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void refusesAnArrayBufferOfJavaScript() throws Exception {
+        try (WebSocketProbe probe = new WebSocketProbe(cluster.getEndpoint(0), "app Gremlin-Javascript.3.8.2")) {
+            assertThat(probe.submit(
+                            "digest",
+                            g.addV().property("digest", Map.of()).asAdmin().getBytecode()))
+                    .startsWith("INVALID_REQUEST: ");
+        }
+    }
+
     private static Object readFirstResults(BlockingWebSocket socket, String script) throws Exception {
         socket.sendMessage(WebSocketProbe.encodeRequest("session", script));
         return new GraphBinaryMessageSerializerV1()

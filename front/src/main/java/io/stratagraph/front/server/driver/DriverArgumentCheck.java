@@ -201,20 +201,18 @@ public final class DriverArgumentCheck {
         }
         if (sendsFieldsAsMap && hasFieldsOfBinaryValue(map)) {
             throw StratagraphException.invalidRequest(
-                    "the JavaScript driver sends a Uint8Array, or a Buffer over GraphSON, as a map; pass a Buffer over GraphBinary, or Base64 text. For a map from 0, 1, ... to numbers up to 255, pass a Map with numbers as its keys");
+                    "the JavaScript driver sends a typed array such as a Uint8Array, or a Buffer over GraphSON, as a map; pass a Buffer over GraphBinary, Base64 text or an array. For a map from 0, 1, ... to numbers, pass a Map with numbers as its keys");
         }
         checkValue(map.keySet(), true);
         checkValue(map.values(), true);
     }
 
-    /** A {@code Buffer} arrives as the result of its {@code toJSON()}, and a {@code Uint8Array} as the map from each index to its byte. */
+    /** A {@code Buffer} arrives as the result of its {@code toJSON()}, and a typed array as the map from each index to its number. */
     private static boolean hasFieldsOfBinaryValue(Map<?, ?> map) {
         if (map.size() == 2 && "Buffer".equals(map.get("type")) && map.get("data") instanceof List) {
             return true;
         }
         return map.containsKey("0")
-                && IntStream.range(0, map.size())
-                        .allMatch(index -> map.get(Integer.toString(index)) instanceof Number number
-                                && number.doubleValue() == Byte.toUnsignedInt(number.byteValue()));
+                && IntStream.range(0, map.size()).allMatch(index -> map.get(Integer.toString(index)) instanceof Number);
     }
 }

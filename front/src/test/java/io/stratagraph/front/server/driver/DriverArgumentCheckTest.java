@@ -258,11 +258,14 @@ class DriverArgumentCheckTest {
 
     @Test
     void refusesTheMapsThatJavaScriptSendsForBinaryValues() {
-        for (Object digest : List.of(Map.of("type", "Buffer", "data", List.of(1, 200)), Map.of("0", 1, "1", 200))) {
+        for (Object digest : List.of(
+                Map.of("type", "Buffer", "data", List.of(1, 200)),
+                Map.of("0", 1, "1", 200),
+                Map.of("0", -2, "1", 300.5))) {
             assertThatThrownBy(() -> checkTraversal(g.addV().property("digest", digest)))
                     .hasMessageContaining("Uint8Array");
         }
-        for (Object counts : List.of(Map.of(0, 1, 1, 200), Map.of("0", 1, "1", 256), Map.of("0", 1, "2", 200))) {
+        for (Object counts : List.of(Map.of(0, 1, 1, 200), Map.of("0", 1, "1", "256"), Map.of("0", 1, "2", 200))) {
             assertThatCode(() -> checkTraversal(g.addV().property("counts", counts)))
                     .doesNotThrowAnyException();
         }
