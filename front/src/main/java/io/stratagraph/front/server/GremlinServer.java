@@ -226,7 +226,12 @@ public final class GremlinServer implements AutoCloseable {
             UnauthenticatedBudget.Account account = authenticator == null
                     ? null
                     : unauthenticatedBudget.openAccount(
-                            channel, connectionAuthenticator.getFirstLogin(), lastAcceptNanos);
+                            channel,
+                            connectionAuthenticator.getClientAddress(),
+                            connectionAuthenticator.getFirstLogin());
+            if (account != null && !isRefused) {
+                unauthenticatedBudget.addSlot(channel, connectionAuthenticator.getFirstLogin(), lastAcceptNanos);
+            }
             ChannelPipeline pipeline = channel.pipeline().addLast(connection);
             if (account != null) {
                 pipeline.addLast(account.createMeter());

@@ -68,7 +68,7 @@ public final class ConnectionAuthenticator {
         }
     }
 
-    private String getClientAddress() {
+    public String getClientAddress() {
         return channel.remoteAddress() instanceof InetSocketAddress address ? address.getHostString() : "";
     }
 

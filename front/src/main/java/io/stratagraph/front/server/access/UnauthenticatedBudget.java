@@ -6,14 +6,16 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.util.ReferenceCountUtil;
 import io.stratagraph.front.server.wire.RequestHeader;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -22,12 +24,17 @@ import java.util.concurrent.TimeUnit;
  * <p>Each read from a socket, each part of an HTTP request and each WebSocket frame costs at least one <b>unit</b>, whatever its kind. A unit covers
  * the held request or the unread response that results. A connection that needs more units than remain is closed. One that closes without
  * a login returns its units after a delay, which bounds the rate of such input however often its client reconnects.
+ *
+ * <p>So that one client cannot take the units of the others, an address holds at most half of the shared ones, and control frames, which no
+ * login needs, have a small limit of their own.
  */
 public final class UnauthenticatedBudget {
     /** Lets a connection authenticate with a few requests while others have exhausted the shared units. */
     static final int UNSHARED_UNITS = 64;
 
     static final int SHARED_UNITS = 65_536;
+    static final int MAX_ADDRESS_UNITS = SHARED_UNITS / 2;
+    static final int MAX_CONTROL_FRAMES = 32;
     static final long RELEASE_DELAY_SECONDS = 5;
 
     /** A connection has this long for its login before a new one can take its slot. */
@@ -44,7 +51,11 @@ public final class UnauthenticatedBudget {
     private static final int HEAP_BYTES_PER_CONNECTION = 256 << 10;
 
     private final long maxConnectionCount;
-    private final Semaphore sharedUnits = new Semaphore(SHARED_UNITS);
+
+    /** The shared units in use, whose sum is {@code usedUnitCount <= SHARED_UNITS}. Guarded by {@code this}. */
+    private final Map<String, Integer> unitCountByAddress = new HashMap<>();
+
+    private int usedUnitCount;
 
     /** The open connections without a login, oldest first. Guarded by {@code this}. */
     private final SequencedMap<Channel, Long> acceptNanosByChannel = new LinkedHashMap<>();
@@ -53,8 +64,8 @@ public final class UnauthenticatedBudget {
         this.maxConnectionCount = heapBytes / HEAP_BYTES_PER_CONNECTION;
     }
 
-    /** Opens the account of {@code channel}, which charges nothing once {@code login} has completed. */
-    public Account openAccount(Channel channel, CompletableFuture<?> login, long nowNanos) {
+    /** Lets a new connection take the slot of {@code channel} until {@code login} has completed. */
+    public void addSlot(Channel channel, CompletableFuture<?> login, long nowNanos) {
         synchronized (this) {
             while (acceptNanosByChannel.size() >= maxConnectionCount) {
                 if (!tryEvictConnection(nowNanos)) {
@@ -63,13 +74,15 @@ public final class UnauthenticatedBudget {
             }
             acceptNanosByChannel.put(channel, nowNanos);
         }
-        Account account = new Account(channel, login);
-        login.thenRun(() -> {
-            removeChannel(channel);
-            account.releaseUnits();
-        });
+        login.thenRun(() -> removeChannel(channel));
+        channel.closeFuture().addListener(_ -> removeChannel(channel));
+    }
+
+    /** Opens the account of {@code channel}, which charges nothing once {@code login} has completed. */
+    public Account openAccount(Channel channel, String clientAddress, CompletableFuture<?> login) {
+        Account account = new Account(channel, clientAddress, login);
+        login.thenRun(account::releaseUnits);
         channel.closeFuture().addListener(_ -> {
-            removeChannel(channel);
             if (account.sharedUnitCount > 0) {
                 channel.eventLoop().schedule(account::releaseUnits, RELEASE_DELAY_SECONDS, TimeUnit.SECONDS);
             }
@@ -90,6 +103,17 @@ public final class UnauthenticatedBudget {
 
     private synchronized void removeChannel(Channel channel) {
         acceptNanosByChannel.remove(channel);
+    }
+
+    /** Takes {@code delta} shared units for {@code address}, or returns them if it is negative. */
+    private synchronized boolean tryChangeUnits(String address, int delta) {
+        int addressUnitCount = unitCountByAddress.getOrDefault(address, 0) + delta;
+        if (usedUnitCount + delta > SHARED_UNITS || addressUnitCount > MAX_ADDRESS_UNITS) {
+            return false;
+        }
+        usedUnitCount += delta;
+        unitCountByAddress.compute(address, (_, _) -> addressUnitCount == 0 ? null : addressUnitCount);
+        return true;
     }
 
     private static int countSizeUnits(Object message) {
@@ -114,10 +138,13 @@ public final class UnauthenticatedBudget {
     public final class Account {
         private final Channel channel;
         private final CompletableFuture<?> login;
+        private final String address;
+        private int controlFrameCount;
         private int unitCount;
         private int sharedUnitCount;
 
-        private Account(Channel channel, CompletableFuture<?> login) {
+        private Account(Channel channel, String address, CompletableFuture<?> login) {
+            this.address = address;
             this.channel = channel;
             this.login = login;
         }
@@ -141,9 +168,12 @@ public final class UnauthenticatedBudget {
         }
 
         private boolean tryChargeMessage(Object message) {
+            if (message instanceof PingWebSocketFrame || message instanceof PongWebSocketFrame) {
+                return ++controlFrameCount <= MAX_CONTROL_FRAMES;
+            }
             unitCount += 1 + countSizeUnits(message);
             int newSharedUnitCount = Math.max(0, unitCount - UNSHARED_UNITS);
-            if (!sharedUnits.tryAcquire(newSharedUnitCount - sharedUnitCount)) {
+            if (newSharedUnitCount > 0 && !tryChangeUnits(address, newSharedUnitCount - sharedUnitCount)) {
                 return false;
             }
             sharedUnitCount = newSharedUnitCount;
@@ -151,7 +181,7 @@ public final class UnauthenticatedBudget {
         }
 
         private void releaseUnits() {
-            sharedUnits.release(sharedUnitCount);
+            tryChangeUnits(address, -sharedUnitCount);
             sharedUnitCount = 0;
         }
     }
