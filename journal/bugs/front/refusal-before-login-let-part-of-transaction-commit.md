@@ -8,7 +8,7 @@ Found by a model tester (0.4.0-clients-4 and -9).
   Refusals before a login are applied at the login, in the order of their messages. The limit of 256 is gone. Without any login, a `RETRYABLE:` for a message that names a commit becomes `UNKNOWN_OUTCOME:`.
 - **A truncated message** rarely has its session id in its first 4 KiB. It then counts once against each session that the connection uses until its next rollback. Keeping that mark for good would fail every new
   session of a pooled connection. Searching the discarded bytes would give a client without a login the processor time for it.
-- **What remains:** A client that rolls back another session first, or whose refused connection never logs in, can still commit the rest if it ignores the error.
+- **What remains:** A client that rolls back another session first, or whose refused connection never logs in, could still commit the rest if it ignored the error. [A later rule](../../decisions/unknown-session-and-key.md) fixed the first.
 - **Cost:** A refusal at the connection limit verifies the password, and may update a session's claim.
 - **Tests:** `AccessTest.commitsEveryWriteThatWaitedForTheLogin` and `commitsNothingAfterARefusalBeforeTheLogin`; `QueryLimitsTest.endsTheTransactionOfARequestPastTheConnectionLimitAndDoubtsAResentCommit`.
 
@@ -16,6 +16,6 @@ Found by a model tester (0.4.0-clients-4 and -9).
 
 | Lead | Result |
 | --- | --- |
-| After a commit that timed out and then succeeded, the next request is `RETRYABLE:` | True by the code: `Session.runRequest` recorded that code for any late success. It now records the code that the client got. Not reproduced, and without a test |
+| After a commit that timed out and then succeeded, the next request is `RETRYABLE:` | True by the code: `Session.runRequest` recorded that code for any late success. It now records the code that the client got. `LateCommitTest` shows it in the simulator |
 | Writes that a removed user has queued in a session still run | Reproduced by `AccessTest.runsNoWriteThatADemotedUserHasQueuedInASession`. Each request now checks its login at its turn |
 | A CORS preflight overtakes pipelined responses | Not changed: browsers do not pipeline, and no other client sends a preflight |

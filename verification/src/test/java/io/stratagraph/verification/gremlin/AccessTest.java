@@ -345,8 +345,16 @@ class AccessTest {
             Map<String, Object> bindings = Map.of("text", "x".repeat(5 << 20));
             assertRefused(
                             596,
-                            () -> client.submit("g.inject(1)", bindings).all().join())
+                            () -> driver.<Client>connect()
+                                    .submit("g.inject(1)", bindings)
+                                    .all()
+                                    .join())
                     .contains("send it again");
+            // In a session, the unread part of a script may resend a commit.
+            assertRefused(
+                            500,
+                            () -> client.submit("g.inject(1)", bindings).all().join())
+                    .contains("UNKNOWN_OUTCOME: ", "send it again");
             assertThat(client.submit("g.inject(1)", bindings).all().join()).hasSize(1);
         } finally {
             driver.close();
@@ -518,7 +526,7 @@ class AccessTest {
             throws IOException {
         socket.sendMessage(
                 """
-                {"requestId": "%s", "op": "bytecode", "args": {"gremlin": {"@type": "g:Bytecode", "@value": {%s}}, "session": "%s"}}""".formatted(UUID.randomUUID(), instructions, sessionId).getBytes(StandardCharsets.UTF_8));
+                {"requestId": "%s", "op": "bytecode", "processor": "session", "args": {"gremlin": {"@type": "g:Bytecode", "@value": {%s}}, "session": "%s"}}""".formatted(UUID.randomUUID(), instructions, sessionId).getBytes(StandardCharsets.UTF_8));
     }
 
     private static void sendWrite(BlockingWebSocket socket, String sessionId, int paddingLength) throws IOException {
@@ -620,6 +628,35 @@ class AccessTest {
         }
     }
 
+    @Test
+    void commitsNothingAfterATruncatedWriteAndTheRollbackOfAnotherSession() throws Exception {
+        try (BlockingWebSocket socket = openWebSocket()) {
+            sendWrite(socket, "truncated", 5_000_000);
+            assertThat(readStatuses(socket, 1, "write", PASSWORD)).containsExactly(596);
+            sendBytecode(socket, "unrelated", "\"source\": [[\"tx\", \"rollback\"]]");
+            assertThat(readStatuses(socket, 1, "write", PASSWORD)).doesNotContain(596);
+            sendWrite(socket, "truncated", 0);
+            readStatuses(socket, 1, "write", PASSWORD);
+
+            assertThat(commitAndCountVertices(socket, "truncated")).isZero();
+        }
+    }
+
+    /** The refusals outnumber those that may read their session's state at a time. */
+    @Test
+    void givesNoWriteOfATruncatedBurstAnUnknownOutcome() throws Exception {
+        try (BlockingWebSocket socket = openWebSocket()) {
+            sendWrite(socket, "burst", (4 << 20) - 1_000);
+            for (int index = 0; index < 600; index++) {
+                sendWrite(socket, "burst", 1_000);
+            }
+
+            assertThat(readStatuses(socket, 601, "write", PASSWORD))
+                    .contains(596)
+                    .doesNotContain(500);
+        }
+    }
+
     /** The Go driver reports the reason as the error of every request in progress. */
     @Test
     @Timeout(60)
@@ -653,18 +690,11 @@ class AccessTest {
                     .isInstanceOf(IOException.class);
         }
         submitScript("read", PASSWORD, "g.inject(1)");
-        // The other tests need the shared units, which return after a delay.
-        boolean hasUnits = false;
-        while (!hasUnits) {
-            try (BlockingWebSocket socket = openWebSocket()) {
-                socket.sendPings(1_000);
-                for (int index = 0; index < 1_000; index++) {
-                    socket.readFrame();
-                }
-                hasUnits = true;
-            } catch (IOException _) {
-                Thread.sleep(200);
+        try (BlockingWebSocket socket = openWebSocket()) {
+            for (int index = 0; index < 100; index++) {
+                sendBytecode(socket, "after-pings", "\"source\": [[\"tx\", \"rollback\"]]");
             }
+            assertThat(readStatuses(socket, 100, "write", PASSWORD)).doesNotContain(401);
         }
     }
 }

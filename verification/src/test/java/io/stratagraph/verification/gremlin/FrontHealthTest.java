@@ -85,6 +85,8 @@ class FrontHealthTest {
             });
 
             assertThat(idle.submitAfterClose("session", "g.tx().commit()")).isEqualTo(1001);
+            // The request may as well be the resend of a stored commit.
+            assertThat(idle.getCloseReason()).startsWith("UNKNOWN_OUTCOME: ");
 
             stopped.get();
             cluster.getCluster().startNode("front1");

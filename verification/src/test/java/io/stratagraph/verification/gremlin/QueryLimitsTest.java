@@ -26,6 +26,9 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.tinkerpop.gremlin.driver.Client;
+import org.apache.tinkerpop.gremlin.process.traversal.GraphOp;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
+import org.apache.tinkerpop.gremlin.structure.util.empty.EmptyGraph;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -36,6 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A query past a limit is refused, and the front server, which has a small heap here, goes on serving. */
 @Timeout(120)
@@ -120,6 +124,22 @@ class QueryLimitsTest {
         assertRefused(499, () -> client.submit(script).all().join()).contains("limit of 16777216 bytes");
         assertThat(HttpProbe.of(cluster.getEndpoint(0)).postScript(script).body())
                 .contains("limit of 16777216 bytes");
+    }
+
+    /** The JavaScript driver would reconnect after a close, and commit the rest. */
+    @Test
+    void commitsNothingAfterAFirstWriteThatIsTooLargeToRead() throws Exception {
+        GraphTraversalSource g = EmptyGraph.instance().traversal();
+        try (WebSocketProbe probe = new WebSocketProbe(cluster.getEndpoint(0), "app gremlin-javascript.3.8.1")) {
+            assertThat(probe.submit(
+                            "oversized", g.addV("x".repeat(33 << 20)).asAdmin().getBytecode()))
+                    .contains("INVALID_REQUEST: ", "limit of 16777216 bytes");
+
+            assertThat(probe.submit("oversized", g.addV().asAdmin().getBytecode()))
+                    .startsWith("RETRYABLE: ");
+            assertThat(probe.submit("oversized", GraphOp.TX_COMMIT.getBytecode()))
+                    .startsWith("RETRYABLE: ");
+        }
     }
 
     /** Untyped JSON has no counts, so it writes each repetition in a side effect. */
@@ -215,6 +235,51 @@ class QueryLimitsTest {
                 socket.close();
             }
             owner.client().close();
+        }
+    }
+
+    /** Sends {@code script} past the connection limit, with its session in the part of the body that is discarded. */
+    private static String postPastConnectionLimit(String sessionId, String script) throws Exception {
+        List<Socket> idleSockets = new ArrayList<>();
+        try {
+            for (int count = 0; count < MAX_CONNECTIONS; count++) {
+                idleSockets.add(new Socket(
+                        cluster.getEndpoint(0).host(), cluster.getEndpoint(0).port()));
+            }
+            String padding = " ".repeat(5_000);
+            String body =
+                    "{\"gremlin\": \"%s\", %s \"session\": \"%s\" %s}".formatted(script, padding, sessionId, padding);
+            return HttpProbe.of(cluster.getEndpoint(0)).post("/gremlin", body).body();
+        } finally {
+            for (Socket socket : idleSockets) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
+    void endsEachTransactionToWhichARefusedBodyMayBelong() throws Exception {
+        try (WebSocketProbe pooled = new WebSocketProbe(cluster.getEndpoint(0), "test");
+                WebSocketProbe dedicated = new WebSocketProbe(cluster.getEndpoint(0), "app gremlin-go.3.8.1")) {
+            assertThat(pooled.submit("pooled", "g.tx().begin(); g.addV()")).isEqualTo(WebSocketProbe.OK);
+            assertThat(dedicated.submit("dedicated", "g.tx().begin(); g.V()")).isEqualTo(WebSocketProbe.OK);
+
+            String refusal = postPastConnectionLimit("pooled", "g.addV()");
+
+            assertThat(pooled.submit("pooled", "g.tx().commit()")).startsWith("RETRYABLE: ");
+            assertThat(dedicated.submit("dedicated", "g.tx().commit()")).isEqualTo(WebSocketProbe.OK);
+            assertThat(refusal).contains("UNKNOWN_OUTCOME: ", "20 connections");
+        }
+    }
+
+    /** Nothing tells the session's next request from the first of a new session. See docs/limits.md. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void endsATransactionWhoseFirstRequestIsRefusedBeforeItsSessionIsRead() throws Exception {
+        try (WebSocketProbe probe = new WebSocketProbe(cluster.getEndpoint(0), "test")) {
+            postPastConnectionLimit("unread", "g.tx().begin(); g.addV()");
+
+            assertThat(probe.submit("unread", "g.tx().commit()")).isNotEqualTo(WebSocketProbe.OK);
         }
     }
 

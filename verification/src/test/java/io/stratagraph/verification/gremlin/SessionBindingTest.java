@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.cli.cluster.ClusterLayout;
 import io.stratagraph.verification.cluster.TestCluster;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
@@ -222,5 +225,25 @@ class SessionBindingTest {
             submitAll(second, ROLLBACK, createBytecode(2), COMMIT);
             assertThat(readWrittenNumbers()).containsExactly(2);
         }
+    }
+
+    /** The connection of the second request breaks before its session arrives, so no front server can record the failure. See docs/limits.md. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void commitsNothingOverHttpAfterARequestWasLostAtAnotherFrontServer() throws Exception {
+        HttpProbe owner = HttpProbe.of(cluster.getEndpoint(0));
+        String body = "{\"gremlin\": \"%s\", \"session\": \"%s\"}";
+        owner.post("/gremlin", body.formatted(BEGIN + ";" + createScript(1), sessionId));
+        try (Socket socket =
+                new Socket(cluster.getEndpoint(1).host(), cluster.getEndpoint(1).port())) {
+            String lost = body.formatted(createScript(2), sessionId);
+            String request = "POST /gremlin HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s"
+                    .formatted(lost.length(), lost);
+            socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8), 0, request.length() / 2);
+        }
+
+        owner.post("/gremlin", body.formatted(COMMIT, sessionId));
+
+        assertThat(readWrittenNumbers()).isEmpty();
     }
 }

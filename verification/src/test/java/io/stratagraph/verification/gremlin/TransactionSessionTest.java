@@ -770,11 +770,12 @@ class TransactionSessionTest {
         assertThat(g.V().count().next()).isEqualTo(vertexCount);
     }
 
-    /** The refused requests stand for ones that an earlier release accepted: the decoder, the parser and the options refuse one each. */
+    /** The refused requests stand for ones that an earlier release accepted. The parser or the options refuse them. */
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "\"gremlin\": \"g.addV()\", \"idempotencyKey\": \"%s\", \"bindings\": {\"a\": {\"@type\": \"g:Long\", \"@value\": 1}}",
+                "\"gremlin\": \"g.with(\\u0027idempotencyKey\\u0027,\\n \\u0027%s\\u0027).addV().unknown()\"",
+                "\"gremlin\": \"g.addV().unknown()\", \"idempotencyKey\": \"%s\"",
                 "\"gremlin\": \"g.with('idempotencyKey', '%s').addV().unknown()\"",
                 "\"gremlin\": \"g.with('idempotencyKey', key).with('batchSize', 0).addV()\", \"bindings\": {\"key\": \"%s\"}"
             })
@@ -788,6 +789,17 @@ class TransactionSessionTest {
         assertThat(http.post("/gremlin", refused).body())
                 .contains("UNKNOWN_OUTCOME: ")
                 .doesNotContain("INVALID_REQUEST");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{\"gremlin\": \"g.addV()\", \"idempotencyKey\": \"a\", \"bindings\": {\"a\": {\"@type\": \"g:Long\", \"@value\": 1}}}",
+                "{\"gremlin\": \"g.withStrategies(new OptionsStrategy(idempotencyKey: 'a')).addV().unknown()\"}"
+            })
+    void givesARefusedRequestWhoseKeyCannotBeReadAnUnknownOutcome(String body) throws Exception {
+        assertThat(HttpProbe.of(cluster.getEndpoint(0)).post("/gremlin", body).body())
+                .contains("UNKNOWN_OUTCOME: ", "idempotencyKey could not be read");
     }
 
     private String getOptionValue(String name) {

@@ -64,6 +64,7 @@ final class WebSocketProbe implements AutoCloseable {
     private final CompletableFuture<Integer> closeStatus = new CompletableFuture<>();
     private final WebSocketClientHandshaker handshaker;
     private final Channel channel;
+    private volatile String closeReason = "";
 
     WebSocketProbe(NodeAddress endpoint, String userAgent) {
         handshaker = WebSocketClientHandshakerFactory.newHandshaker(
@@ -166,6 +167,10 @@ final class WebSocketProbe implements AutoCloseable {
         return status;
     }
 
+    String getCloseReason() {
+        return closeReason;
+    }
+
     String closeSession(String sessionId) throws IOException, InterruptedException {
         return submit(sessionId, null);
     }
@@ -202,7 +207,10 @@ final class WebSocketProbe implements AutoCloseable {
                 }
                 case PingWebSocketFrame frame ->
                     context.writeAndFlush(new PongWebSocketFrame(frame.content().retain()));
-                case CloseWebSocketFrame frame -> recordEnd(frame.statusCode(), "closed");
+                case CloseWebSocketFrame frame -> {
+                    closeReason = frame.reasonText();
+                    recordEnd(frame.statusCode(), "closed");
+                }
                 default -> throw new IllegalStateException("Unexpected message=" + message);
             }
         }

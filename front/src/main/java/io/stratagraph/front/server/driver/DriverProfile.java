@@ -74,6 +74,11 @@ public record DriverProfile(Language language, boolean readsOffsetDateTime) {
         return language != Language.DOTNET && language != Language.UNKNOWN;
     }
 
+    /** Returns whether each message of a session names the processor {@code session} before its query. */
+    public boolean namesSessionProcessor() {
+        return language != Language.UNKNOWN;
+    }
+
     /** Returns whether a request ends at the next final message, whatever its id. */
     public boolean ignoresResponseId() {
         return language == Language.PYTHON;

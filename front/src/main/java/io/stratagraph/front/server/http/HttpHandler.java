@@ -21,6 +21,7 @@ import io.stratagraph.front.server.lane.ClientConnection;
 import io.stratagraph.front.server.lane.CommitFailureGuard;
 import io.stratagraph.front.server.lane.MessageHeader;
 import io.stratagraph.front.server.lane.RefusedMessage;
+import io.stratagraph.front.server.lane.SessionDispatcher;
 import io.stratagraph.front.server.request.ClientError;
 import io.stratagraph.front.server.request.OptionNames;
 import io.stratagraph.front.server.request.RequestCompiler;
@@ -158,14 +159,13 @@ public final class HttpHandler extends ChannelInboundHandlerAdapter {
             boolean gremlinPath = path.equals("/gremlin") || path.equals("/");
             PlanTextFormat planFormat = PLAN_FORMATS_BY_PATH.get(path);
             if (refusal != null) {
-                if (login != null) {
-                    // The discarded part of the body may have named the session of any of them.
-                    connection.abortTransactions(login.userName());
-                }
-                sendFailure(refusal);
+                sendFailure(
+                        received.mayLackSession() && (gremlinPath || planFormat != null)
+                                ? refuseInUnknownSession(login, refusal)
+                                : refusal);
             } else if (gremlinPath && HttpRequestReader.isUpgrade(request)) {
-                SaslGate gate =
-                        new SaslGate(authenticator, new UnauthenticatedFrameLimiter(unauthenticatedBytes), login);
+                SaslGate gate = new SaslGate(
+                        connection, authenticator, new UnauthenticatedFrameLimiter(unauthenticatedBytes), login);
                 WebSocketHandler.upgrade(context, request, connection, gate);
                 context.pipeline().remove(HttpRequestReader.class);
             } else if (login == null || !login.isValid()) {
@@ -191,6 +191,16 @@ public final class HttpHandler extends ChannelInboundHandlerAdapter {
             } else {
                 runAdminOperation(login, path.substring(ADMIN_PREFIX.length()));
             }
+        }
+
+        /** Ends the transactions to which the request may belong, and returns its error. A script may be the resend of a commit. */
+        private ClientError refuseInUnknownSession(@Nullable Login login, ClientError refusal) {
+            if (login != null) {
+                SessionDispatcher.abortPooledTransactions(connection, login);
+            }
+            RefusedMessage message = RefusedMessage.searchMessage(
+                    HttpRequestReader.findMessageFormat(request), sliceMessage(request.content()));
+            return message.mayCommit() ? refusal.toUnknownOutcome() : refusal;
         }
 
         /** Returns the parameters of the URL and of a form in the body. */
@@ -422,6 +432,7 @@ public final class HttpHandler extends ChannelInboundHandlerAdapter {
                 // Without a login, no session can tell whether the resend of a commit is stored.
                 sender.accept(SessionIdSearch.mentionsCommit(message) ? error.toUnknownOutcome() : error);
             } else {
+                RefusedMessage refused = RefusedMessage.searchMessage(format, message);
                 connection
                         .getLane()
                         .dispatcher()
@@ -429,7 +440,7 @@ public final class HttpHandler extends ChannelInboundHandlerAdapter {
                         .refuseMessage(
                                 connection,
                                 login,
-                                RefusedMessage.searchMessage(format, message).withKeysOf(message),
+                                received.refusal() == null ? refused.withKeysOf(format, message) : refused,
                                 error,
                                 sender);
             }

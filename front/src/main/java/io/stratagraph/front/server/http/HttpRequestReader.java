@@ -30,6 +30,7 @@ import io.stratagraph.front.server.driver.DriverProfile;
 import io.stratagraph.front.server.lane.BufferAccount;
 import io.stratagraph.front.server.request.ClientError;
 import io.stratagraph.front.server.wire.RequestHeader;
+import io.stratagraph.front.server.wire.SessionIdSearch;
 import io.stratagraph.front.server.wire.WireFormat;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.query.language.QueryLimits;
@@ -40,6 +41,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.apache.tinkerpop.gremlin.util.Tokens;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +56,7 @@ public final class HttpRequestReader extends ChannelInboundHandlerAdapter {
     private static final int MAX_QUERY_BODY_BYTES = 4 * QueryLimits.MAX_REQUEST_BYTES;
 
     private static final int SUFFIX_BYTES = 4 << 10;
+    private static final int SESSION_NAME_BYTES = Tokens.ARGS_SESSION.length();
 
     private static final ClientError MALFORMED =
             ClientError.invalidHttpRequest(HttpResponseStatus.BAD_REQUEST, "malformed HTTP request");
@@ -146,6 +149,8 @@ public final class HttpRequestReader extends ChannelInboundHandlerAdapter {
         private final CompletableFuture<Void> bodyEnd = new CompletableFuture<>();
         private @Nullable Login login;
         private @Nullable ClientError refusal;
+        private boolean hasWholeBody;
+        private boolean mayHaveDiscardedSession;
         private boolean isEmitted;
         private boolean hasNewContent;
         private @Nullable Future<?> timeout;
@@ -177,6 +182,7 @@ public final class HttpRequestReader extends ChannelInboundHandlerAdapter {
             } else if (part instanceof HttpContent content) {
                 appendContent(content.content());
                 if (content instanceof LastHttpContent) {
+                    hasWholeBody = true;
                     finishRequest();
                 }
             } else {
@@ -289,13 +295,20 @@ public final class HttpRequestReader extends ChannelInboundHandlerAdapter {
 
         /** Keeps the last {@link #SUFFIX_BYTES} that follow the prefix of a refused body. */
         private void appendToSuffix(ByteBuf content) {
-            body.writeBytes(content.skipBytes(Math.max(0, content.readableBytes() - SUFFIX_BYTES)));
-            trimBody();
+            while (content.isReadable()) {
+                body.writeBytes(content, Math.min(content.readableBytes(), SUFFIX_BYTES));
+                trimBody();
+            }
         }
 
         private void trimBody() {
             int keptBytes = RequestHeader.PREFIX_BYTES + SUFFIX_BYTES;
             if (body.readableBytes() > keptBytes) {
+                // The margins cover an argument that is only partly discarded.
+                int startIndex = RequestHeader.PREFIX_BYTES - SessionIdSearch.MAX_ID_BYTES;
+                int endIndex = body.writerIndex() - SUFFIX_BYTES + SESSION_NAME_BYTES;
+                mayHaveDiscardedSession = mayHaveDiscardedSession
+                        || SessionIdSearch.mentionsSession(body.slice(startIndex, endIndex - startIndex));
                 body.setBytes(RequestHeader.PREFIX_BYTES, body, body.writerIndex() - SUFFIX_BYTES, SUFFIX_BYTES)
                         .capacity(keptBytes);
             }
@@ -333,7 +346,8 @@ public final class HttpRequestReader extends ChannelInboundHandlerAdapter {
                         body,
                         head.headers(),
                         EmptyHttpHeaders.INSTANCE);
-                context.fireChannelRead(new ReceivedRequest(message, login, refusal, bodyEnd));
+                context.fireChannelRead(new ReceivedRequest(
+                        message, login, refusal, mayHaveDiscardedSession || !hasWholeBody, bodyEnd));
             }
         }
     }

@@ -20,6 +20,7 @@ import io.stratagraph.runtime.work.RequestContext;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -76,7 +77,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter impleme
     /** The session requests in progress and the open transactions. Sessions run on any lane. */
     private final AtomicInteger sessionUseCount = new AtomicInteger();
 
-    private final Map<Runnable, String> userNamesBySessionListener = new ConcurrentHashMap<>();
+    private final Set<Runnable> sessionListeners = ConcurrentHashMap.newKeySet();
     private final Runnable flushTask = this::flush;
     private boolean flushScheduled;
     private long lastFlushNanos;
@@ -100,8 +101,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter impleme
         this.lastReadNanos = lane.loop().getNanos();
         this.sessionCloseDeadlineNanos = lastReadNanos;
         this.lastFlushNanos = lastReadNanos - MIN_FLUSH_INTERVAL_NANOS;
-        channel.closeFuture()
-                .addListener(_ -> userNamesBySessionListener.keySet().forEach(Runnable::run));
+        channel.closeFuture().addListener(_ -> sessionListeners.forEach(Runnable::run));
     }
 
     @Override
@@ -161,26 +161,17 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter impleme
     }
 
     @Override
-    public Cancellable addCloseListener(EventLoop loop, String userName, Runnable listener) {
+    public Cancellable addCloseListener(EventLoop loop, Runnable listener) {
         Runnable forwarder = () -> loop.execute(listener);
-        userNamesBySessionListener.put(forwarder, userName);
+        sessionListeners.add(forwarder);
         if (!isOpen()) {
             forwarder.run();
         }
         Cancellable use = keepOpen();
         return () -> {
-            userNamesBySessionListener.remove(forwarder);
+            sessionListeners.remove(forwarder);
             use.cancel();
         };
-    }
-
-    /** Ends every open transaction of {@code userName} that has used this connection. */
-    public void abortTransactions(String userName) {
-        userNamesBySessionListener.forEach((listener, owner) -> {
-            if (owner.equals(userName)) {
-                listener.run();
-            }
-        });
     }
 
     public void write(Object message) {
@@ -204,12 +195,9 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter impleme
         closeWithStatus(WebSocketCloseStatus.TRY_AGAIN_LATER, "the front server is short of memory");
     }
 
-    /**
-     * Closes the connection, whatever requests it has in progress. Drivers report the reason of a close frame as the error of
-     * each of those, whose commit may have begun. With its prefix, {@code detail} must fit in 123 bytes.
-     */
+    /** Closes the connection, whatever requests it has in progress. */
     public void closeWithStatus(WebSocketCloseStatus status, String detail) {
-        sendClose(status, ClientError.of(StratagraphException.unknownOutcome("the connection was closed: " + detail)));
+        sendClose(status, detail);
         close();
     }
 
@@ -281,7 +269,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter impleme
                 && !intake.isDecoding()
                 && sessionUseCount.get() == 0
                 && channel.isWritable()) {
-            sendClose(WebSocketCloseStatus.ENDPOINT_UNAVAILABLE, RequestDispatcher.STOPPING);
+            sendClose(WebSocketCloseStatus.ENDPOINT_UNAVAILABLE, RequestDispatcher.STOPPING.getDetail());
             // Closing a socket with unread input resets it, which can discard responses that the client has yet to
             // read.
             writeAndTrack(Unpooled.EMPTY_BUFFER)
@@ -291,8 +279,14 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter impleme
         }
     }
 
-    private void sendClose(WebSocketCloseStatus status, ClientError reason) {
-        if (isWebSocket) {
+    /**
+     * Drivers report the reason of a close frame as the error of each pending request, whose commit may have begun, or which may be the
+     * resend of a stored one. With its prefix, {@code detail} must fit in 123 bytes.
+     */
+    private void sendClose(WebSocketCloseStatus status, String detail) {
+        if (isWebSocket && !hasSentClose) {
+            ClientError reason =
+                    ClientError.of(StratagraphException.unknownOutcome("the connection was closed: " + detail));
             write(new CloseWebSocketFrame(status, reason.message()));
             hasSentClose = true;
         }

@@ -64,7 +64,7 @@ public final class RequestDispatcher {
     public static final ClientError OVERLOADED = ClientError.of(
             StratagraphException.retryable("the cluster is overloaded: too many requests are in progress"));
     private static final String STOPPING_DETAIL = "the front server is stopping";
-    static final ClientError STOPPING = ClientError.of(StratagraphException.retryable(STOPPING_DETAIL));
+    public static final ClientError STOPPING = ClientError.of(StratagraphException.retryable(STOPPING_DETAIL));
 
     private final EventLoop loop;
     private final Rpc rpc;
@@ -436,7 +436,7 @@ public final class RequestDispatcher {
                     compiler,
                     target,
                     error -> ownLoop.execute(() -> resends.checkRefusal(
-                            login, compiler.getKeyCandidates(), error, checked -> finishRun(checked, null))));
+                            login, compiler.getKeys(), error, checked -> finishRun(checked, null))));
             if (request == null) {
                 return;
             }

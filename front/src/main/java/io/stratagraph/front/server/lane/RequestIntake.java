@@ -81,11 +81,12 @@ public final class RequestIntake {
         if (message.content.readableBytes() > QueryLimits.MAX_REQUEST_BYTES) {
             throw QueryLimits.newLimitError("bytes", QueryLimits.MAX_REQUEST_BYTES);
         }
+        WireRequest request = message.decoder.get();
         return connection
                 .getLane()
                 .dispatcher()
-                .createCompiler(message.decoder.get())
-                .withKeyCandidates(IdempotencyKeySearch.findKeys(message.content));
+                .createCompiler(request)
+                .withUnparsedKeys(IdempotencyKeySearch.findKeys(request.arguments()));
     }
 
     /** Without memory for the result, the message stays on the loop, which decodes one at a time and then refuses it. */

@@ -3,6 +3,7 @@ package io.stratagraph.front.server.lane;
 import io.stratagraph.front.operation.Role;
 import io.stratagraph.front.server.access.Login;
 import io.stratagraph.front.server.request.ClientError;
+import io.stratagraph.front.server.wire.IdempotencyKeySearch.Keys;
 import io.stratagraph.model.ErrorCode;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.UnicodeText;
@@ -31,16 +32,16 @@ public final class ResendCheck {
         this.transactions = transactions;
     }
 
-    /** Passes {@code error} to {@code sender}, or an unknown outcome if a write with one of {@code keyCandidates} may be stored. */
-    public void checkRefusal(Login login, List<String> keyCandidates, ClientError error, Consumer<ClientError> sender) {
-        List<String> keys = keyCandidates.stream()
+    /** Passes {@code error} to {@code sender}, or an unknown outcome if a write with one of {@code candidates} may be stored. */
+    public void checkRefusal(Login login, Keys candidates, ClientError error, Consumer<ClientError> sender) {
+        List<String> keys = candidates.values().stream()
                 .filter(key -> UnicodeText.findUnpairedSurrogate(key) < 0)
                 .toList();
-        if (keys.isEmpty()
+        if ((keys.isEmpty() && candidates.isComplete())
                 || error.code() != ErrorCode.INVALID_REQUEST
                 || !login.role().includes(Role.WRITE)) {
             sender.accept(error);
-        } else if (pendingCount == MAX_PENDING_COUNT) {
+        } else if (!candidates.isComplete() || pendingCount == MAX_PENDING_COUNT) {
             sender.accept(createUnknownOutcome(UNREAD, error));
         } else {
             pendingCount++;

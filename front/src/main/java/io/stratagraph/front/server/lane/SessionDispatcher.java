@@ -96,8 +96,7 @@ public final class SessionDispatcher {
                         key,
                         compiler,
                         error,
-                        refusal -> requests.getResends()
-                                .checkRefusal(login, compiler.getKeyCandidates(), refusal, listener)));
+                        refusal -> requests.getResends().checkRefusal(login, compiler.getKeys(), refusal, listener)));
         if (request == null) {
             return;
         }
@@ -134,9 +133,8 @@ public final class SessionDispatcher {
             RefusedMessage message,
             ClientError error,
             Consumer<ClientError> sender) {
-        // The message may be incomplete, so nothing proves that it is no commit.
         RefusedRequest refused =
-                new RefusedRequest(error.code(), connection.getId(), message.opensTransaction(), /* mayCommit= */ true);
+                new RefusedRequest(error.code(), connection.getId(), message.opensTransaction(), message.mayCommit());
         List<CompletableFuture<Boolean>> verdicts = new ArrayList<>();
         for (String sessionId : message.sessionIds()) {
             SessionKey key = new SessionKey(login.userName(), sessionId);
@@ -146,11 +144,21 @@ public final class SessionDispatcher {
         Cancellable use = connection.keepOpen();
         Futures.collectAll(verdicts)
                 .thenApply(isInDoubt -> isInDoubt.contains(true) ? error.toUnknownOutcome() : error)
-                .thenAccept(refusal -> requests.getResends()
-                        .checkRefusal(login, message.keyCandidates(), refusal, checked -> {
-                            sender.accept(checked);
-                            use.cancel();
-                        }));
+                .thenAccept(refusal -> requests.getResends().checkRefusal(login, message.keys(), refusal, checked -> {
+                    sender.accept(checked);
+                    use.cancel();
+                }));
+    }
+
+    /**
+     * Ends each transaction of {@code login} on this front server that may use several connections, since a refused request whose session
+     * is unknown may belong to any. Takes effect before any request that the client sends after a later response on {@code connection}.
+     */
+    public static void abortPooledTransactions(ClientConnection connection, Login login) {
+        for (ServerLane lane : connection.getAllLanes()) {
+            SessionDispatcher owner = lane.dispatcher().getSessions();
+            owner.loop.execute(() -> owner.sessions.abortPooledTransactions(login.userName()));
+        }
     }
 
     /** Bypasses admission, because an error response to a close terminates a process that uses the JavaScript driver. */

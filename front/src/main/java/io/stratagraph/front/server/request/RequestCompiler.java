@@ -1,5 +1,6 @@
 package io.stratagraph.front.server.request;
 
+import io.stratagraph.front.server.wire.IdempotencyKeySearch.Keys;
 import io.stratagraph.front.server.wire.SessionIdSearch;
 import io.stratagraph.front.server.wire.WireRequest;
 import io.stratagraph.model.ErrorCode;
@@ -11,10 +12,10 @@ import io.stratagraph.query.plan.cache.PreparedScript;
 import io.stratagraph.query.plan.compiler.Compilation;
 import io.stratagraph.query.plan.compiler.QueryCompiler;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.GraphOp;
 import org.apache.tinkerpop.gremlin.util.Tokens;
@@ -30,7 +31,7 @@ public final class RequestCompiler {
     private @Nullable RequestOptions options;
     private @Nullable Compilation compilation;
     private boolean isFromTemplate;
-    private List<String> keyCandidates = List.of();
+    private Keys unparsedKeys = Keys.NONE;
 
     /** Why {@link #compileAhead} stopped. Parsing changes the bytecode, so it cannot be repeated. */
     private @Nullable StratagraphException failure;
@@ -49,14 +50,18 @@ public final class RequestCompiler {
         this.isFromTemplate = true;
     }
 
-    /** Keeps what the bytes of the message name as its idempotency key, in case a stage refuses it. */
-    public RequestCompiler withKeyCandidates(List<String> candidates) {
-        keyCandidates = candidates;
+    /** Keeps the idempotency keys that the message may have, in case the parser refuses it. */
+    public RequestCompiler withUnparsedKeys(Keys keys) {
+        unparsedKeys = keys;
         return this;
     }
 
-    public List<String> getKeyCandidates() {
-        return keyCandidates;
+    /** Returns the idempotency keys that the request may have. Runs no stage. */
+    public Keys getKeys() {
+        return query == null
+                ? unparsedKeys
+                : Keys.of(Stream.of(query.getOptions(), message.arguments())
+                        .map(settings -> settings.get(Query.IDEMPOTENCY_KEY)));
     }
 
     public boolean isFromTemplate() {

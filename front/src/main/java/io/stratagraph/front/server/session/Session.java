@@ -102,6 +102,9 @@ public final class Session {
 
     private boolean lastRefusalOpensTransaction;
 
+    /** Whether the client of the last request may use several connections, and no later task of {@link #abort} is queued. */
+    private boolean isPooled;
+
     /** Calls {@code idleListener} whenever its last pending task has finished. */
     Session(
             SessionKey key,
@@ -123,6 +126,10 @@ public final class Session {
         return transaction != null;
     }
 
+    boolean mayHavePooledTransaction() {
+        return isPooled && (transaction != null || pendingTaskCount > 0);
+    }
+
     /** Returns whether a later request must learn of a failure. */
     boolean hasUnreportedState() {
         return failure != null || hasPendingAbort();
@@ -142,11 +149,9 @@ public final class Session {
         SessionConnection connection = submitted.connection();
         boolean isNewConnection = !closeListeners.containsKey(connection);
         if (isNewConnection) {
-            closeListeners.put(
-                    connection,
-                    connection.addCloseListener(
-                            loop, submitted.login().userName(), () -> handleConnectionClose(connection)));
+            closeListeners.put(connection, connection.addCloseListener(loop, () -> handleConnectionClose(connection)));
         }
+        isPooled = !usesOneWebSocket(request);
         pendingRequests.add(request.context());
         boolean isCommit = request.query().getTransactionEnd() == TransactionControl.COMMIT;
         CommitTracker.Verdict verdict = commits.createVerdict(isCommit, connection.getId());
@@ -198,6 +203,7 @@ public final class Session {
 
     /** Ends the open transaction, if there is one after the requests in progress. */
     public CompletableFuture<Void> abort(String reason) {
+        isPooled = false;
         return enqueueTask(() -> {
             if (transaction != null) {
                 failTransaction(ErrorCode.RETRYABLE, reason);
@@ -269,7 +275,7 @@ public final class Session {
         Cancellable listener = closeListeners.remove(connection);
         if (listener != null) {
             listener.cancel();
-            abort("its connection was lost, or had a request refused");
+            abort("its connection was lost");
             List.copyOf(pendingRequests)
                     .forEach(request ->
                             request.cancel(StratagraphException.retryable("a connection of the session was lost")));
@@ -326,15 +332,17 @@ public final class Session {
         if (!submitted.login().isValid() || (transaction != null && !owner.isValid())) {
             throw new AccessRevokedException();
         }
-        if (transaction != null
-                && submitted.connection().getId() != ownerConnectionId
-                && request.responder().isStreaming()
-                && request.responder().getDriver().usesOneWebSocketPerSession()) {
+        if (transaction != null && submitted.connection().getId() != ownerConnectionId && usesOneWebSocket(request)) {
             // The driver has reconnected, so an earlier request may have failed where this server cannot see it.
             throw StratagraphException.retryable(
                     "the transaction has ended because it began on another connection; roll back and run it again");
         }
         return checkClaim(submitted);
+    }
+
+    private static boolean usesOneWebSocket(QueryRequest request) {
+        return request.responder().isStreaming()
+                && request.responder().getDriver().usesOneWebSocketPerSession();
     }
 
     private void recordFailure(ErrorCode code, boolean usesTransaction) {

@@ -8,9 +8,6 @@ public interface SessionConnection {
     /** Returns a positive random number. */
     int getId();
 
-    /**
-     * Runs {@code listener} on {@code loop} when the connection closes, or ends the transactions of {@code userName}. A draining
-     * connection stays open until the result is cancelled.
-     */
-    Cancellable addCloseListener(EventLoop loop, String userName, Runnable listener);
+    /** Runs {@code listener} on {@code loop} when the connection closes. A draining connection stays open until the result is cancelled. */
+    Cancellable addCloseListener(EventLoop loop, Runnable listener);
 }

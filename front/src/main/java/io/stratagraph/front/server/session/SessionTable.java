@@ -81,6 +81,17 @@ public final class SessionTable {
         return activateSession(key).recordRefusal(refused, true).whenComplete((_, _) -> pendingRefusalCount--);
     }
 
+    /** Ends each transaction of {@code userName} whose client may send its requests over several connections. */
+    public void abortPooledTransactions(String userName) {
+        List<SessionKey> keys = sessions.entrySet().stream()
+                .filter(entry -> entry.getKey().userName().equals(userName)
+                        && entry.getValue().mayHavePooledTransaction())
+                .map(Map.Entry::getKey)
+                .toList();
+        keys.forEach(key ->
+                activateSession(key).abort("a request of its user was refused before its session could be read"));
+    }
+
     private void scheduleAbortRetry() {
         if (!isAbortRetryScheduled) {
             isAbortRetryScheduled = true;

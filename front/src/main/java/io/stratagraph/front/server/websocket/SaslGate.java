@@ -3,8 +3,10 @@ package io.stratagraph.front.server.websocket;
 import io.stratagraph.front.server.access.ConnectionAuthenticator;
 import io.stratagraph.front.server.access.Credentials;
 import io.stratagraph.front.server.access.Login;
+import io.stratagraph.front.server.lane.ClientConnection;
 import io.stratagraph.front.server.request.ClientError;
 import io.stratagraph.front.server.request.Responder;
+import io.stratagraph.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.tinkerpop.gremlin.util.message.ResponseStatusCode;
@@ -33,11 +35,21 @@ public final class SaslGate {
     private final UnauthenticatedFrameLimiter limiter;
     private final List<HeldRequest> heldRequests = new ArrayList<>();
     private final List<Runnable> pendingAborts = new ArrayList<>();
+    private final ClientConnection connection;
+
+    /** Keeps a draining connection open for the held requests. */
+    private Cancellable connectionUse = () -> {};
+
     private @Nullable Login login;
     private boolean isVerifying;
 
     /** Creates a gate that is already open if {@code login} is not null. */
-    public SaslGate(ConnectionAuthenticator authenticator, UnauthenticatedFrameLimiter limiter, @Nullable Login login) {
+    public SaslGate(
+            ClientConnection connection,
+            ConnectionAuthenticator authenticator,
+            UnauthenticatedFrameLimiter limiter,
+            @Nullable Login login) {
+        this.connection = connection;
         this.authenticator = authenticator;
         this.limiter = limiter;
         this.login = login;
@@ -62,6 +74,7 @@ public final class SaslGate {
         }
         heldRequests.add(request);
         if (heldRequests.size() == 1) {
+            connectionUse = connection.keepOpen();
             authenticator.extendTimeout();
             responder.send(responder.encodeStatus(ResponseStatusCode.AUTHENTICATE));
         }
@@ -78,6 +91,7 @@ public final class SaslGate {
             isVerifying = false;
             List<HeldRequest> released = List.copyOf(heldRequests);
             heldRequests.clear();
+            connectionUse.cancel();
             if (failure == null && verdict.isPresent()) {
                 login = verdict.get();
                 limiter.liftLimit();

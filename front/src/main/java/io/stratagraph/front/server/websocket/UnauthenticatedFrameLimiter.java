@@ -5,7 +5,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
-import io.stratagraph.front.server.wire.RequestHeader;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 
@@ -24,12 +23,6 @@ public final class UnauthenticatedFrameLimiter extends ByteToMessageDecoder {
 
     /** Lets a connection authenticate with a typical request while others have exhausted the shared budget. */
     static final int UNSHARED_BYTES = 8 << 10;
-
-    // The frame header of RFC 6455, section 5.2.
-    private static final int FINAL_BIT = 0x80;
-    private static final int CONTROL_BIT = 0x08;
-    private static final int MASK_BIT = 0x80;
-    private static final int LENGTH_64_BITS = 127;
 
     private final Semaphore sharedBytes;
     private int admittedByteCount;
@@ -77,60 +70,36 @@ public final class UnauthenticatedFrameLimiter extends ByteToMessageDecoder {
         } else if (isLimitLifted && !isDiscardingMessage) {
             isMessageTruncated = false;
             context.pipeline().remove(this);
-        } else if (hasWholeHeader(input)) {
+        } else {
             readHeader(input, output);
         }
     }
 
-    private static boolean hasWholeHeader(ByteBuf input) {
-        if (input.readableBytes() < Short.BYTES) {
-            return false;
-        }
-        int lengthByteCount = switch (input.getUnsignedByte(input.readerIndex() + 1) & ~MASK_BIT) {
-            case FrameBatcher.EXTENDED_LENGTH -> Short.BYTES;
-            case LENGTH_64_BITS -> Long.BYTES;
-            default -> 0;
-        };
-        return input.readableBytes() >= Short.BYTES + lengthByteCount + Integer.BYTES;
-    }
-
     private void readHeader(ByteBuf input, List<Object> output) {
-        int startIndex = input.readerIndex();
-        int flags = input.readUnsignedByte();
-        int lengthByte = input.readUnsignedByte();
-        long length = switch (lengthByte & ~MASK_BIT) {
-            case FrameBatcher.EXTENDED_LENGTH -> input.readUnsignedShort();
-            case LENGTH_64_BITS -> input.readLong();
-            default -> lengthByte & ~MASK_BIT;
-        };
-        int maskingKey = input.readInt();
-        if ((lengthByte & MASK_BIT) == 0 || length < 0) {
-            input.skipBytes(input.readableBytes());
-            throw new CorruptedFrameException("A frame is not masked, or has a negative length=" + length);
-        }
-        // The frame decoder limits the length of a control frame.
-        boolean isData = (flags & CONTROL_BIT) == 0;
-        if (isData && isDiscardingMessage) {
-            discardedRemainder = length;
-            isDiscardingMessage = (flags & FINAL_BIT) == 0;
+        FrameHeader header = FrameHeader.peekHeader(input);
+        if (header == null) {
             return;
         }
-        ByteBuf header = Unpooled.buffer().writeBytes(input, startIndex, input.readerIndex() - startIndex);
-        passedRemainder = length;
-        isMessageTruncated = isData && !tryAdmit(length);
-        if (isMessageTruncated) {
-            isDiscardingMessage = (flags & FINAL_BIT) == 0;
-            header.setByte(0, flags | FINAL_BIT);
-            if (length > RequestHeader.PREFIX_BYTES) {
-                passedRemainder = RequestHeader.PREFIX_BYTES;
-                discardedRemainder = length - passedRemainder;
-                header.writerIndex(1)
-                        .writeByte(MASK_BIT | FrameBatcher.EXTENDED_LENGTH)
-                        .writeShort(RequestHeader.PREFIX_BYTES)
-                        .writeInt(maskingKey);
-            }
+        if (!header.isValid()) {
+            input.skipBytes(input.readableBytes());
+            throw new CorruptedFrameException("A frame is not masked, or has an invalid length=" + header.length());
         }
-        output.add(header);
+        ByteBuf headerBytes = input.readSlice(header.byteCount());
+        if (header.isData() && isDiscardingMessage) {
+            discardedRemainder = header.length();
+            isDiscardingMessage = !header.isFinal();
+            return;
+        }
+        isMessageTruncated = header.isData() && !tryAdmit(header.length());
+        passedRemainder = isMessageTruncated ? header.getPrefixLength() : header.length();
+        discardedRemainder = header.length() - passedRemainder;
+        if (isMessageTruncated) {
+            isDiscardingMessage = !header.isFinal();
+        }
+        output.add(
+                isMessageTruncated
+                        ? header.encodeTruncated()
+                        : Unpooled.buffer().writeBytes(headerBytes));
     }
 
     private boolean tryAdmit(long length) {

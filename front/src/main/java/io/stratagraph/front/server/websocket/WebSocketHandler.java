@@ -4,8 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
@@ -26,6 +26,7 @@ import io.stratagraph.front.server.lane.ClientConnection;
 import io.stratagraph.front.server.lane.MessageHeader;
 import io.stratagraph.front.server.lane.RefusedMessage;
 import io.stratagraph.front.server.lane.RequestDispatcher;
+import io.stratagraph.front.server.lane.SessionDispatcher;
 import io.stratagraph.front.server.request.ClientError;
 import io.stratagraph.front.server.request.RequestCompiler;
 import io.stratagraph.front.server.request.Responder;
@@ -54,14 +55,15 @@ import org.jspecify.annotations.Nullable;
  * does not take its responses. Compression is declined: it costs more CPU than a typical request.
  */
 public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
-    /**
-     * A message past the request limit but within this one is refused by its id. A larger one closes the connection.
-     */
+    /** A message past the request limit but within this one is read whole, so its session is known. A larger one is truncated. */
     private static final int MAX_FRAME_BYTES = 2 * QueryLimits.MAX_REQUEST_BYTES;
 
     private static final ClientError TRUNCATED = ClientError.of(
             StratagraphException.retryable(
                     "the request was too large to keep until its connection had authenticated; send it again, or send a small request first"));
+
+    private static final ClientError TOO_LARGE =
+            ClientError.of(QueryLimits.newLimitError("bytes", QueryLimits.MAX_REQUEST_BYTES));
 
     /** The budget for held messages does not cover what is kept of a truncated one. */
     private static final int MAX_TRUNCATED_SESSION_COUNT = 1;
@@ -72,6 +74,7 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
     private final ClientConnection connection;
     private final SaslGate gate;
     private final DriverProfile driver;
+    private final Handshaker handshaker;
 
     /** Null unless the client is TinkerPop's Python driver. Other Python clients send concurrent requests. */
     private final @Nullable PythonResponseGate responseGate;
@@ -84,40 +87,56 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
 
     private long incompleteSinceNanos;
 
-    private WebSocketHandler(ClientConnection connection, SaslGate gate, String userAgent) {
+    private WebSocketHandler(
+            ChannelPipeline pipeline, FullHttpRequest request, ClientConnection connection, SaslGate gate) {
+        String userAgent = request.headers().get(HttpHeaderNames.USER_AGENT, "");
         this.driver = DriverProfile.fromUserAgent(userAgent, true);
         this.responseGate = driver.ignoresResponseId() && DriverProfile.namesDriver(userAgent)
                 ? new PythonResponseGate(connection)
                 : null;
         this.connection = connection;
         this.gate = gate;
+        BufferAccount input = new BufferAccount(connection.getLane().memory(), () -> evictMessage(pipeline));
+        this.handshaker = new Handshaker(request.uri(), byteCount -> {
+            recordIncompleteInput(byteCount);
+            input.setByteCount(byteCount);
+        });
     }
 
     /** Completes the handshake and replaces the handler of {@code context}. */
     public static void upgrade(
             ChannelHandlerContext context, FullHttpRequest request, ClientConnection connection, SaslGate gate) {
-        WebSocketHandler handler =
-                new WebSocketHandler(connection, gate, request.headers().get(HttpHeaderNames.USER_AGENT, ""));
-        BufferAccount input =
-                new BufferAccount(connection.getLane().memory(), () -> connection.abort(BufferAccount.REFUSAL));
+        WebSocketHandler handler = new WebSocketHandler(context.pipeline(), request, connection, gate);
         try {
-            new Handshaker(request.uri(), byteCount -> {
-                        handler.recordIncompleteInput(byteCount);
-                        input.setByteCount(byteCount);
-                    })
-                    .handshake(context.channel(), request);
+            handler.handshaker.handshake(context.channel(), request);
         } catch (WebSocketHandshakeException e) {
             throw StratagraphException.invalidRequest("invalid WebSocket handshake: " + e.getMessage());
         }
         connection.markWebSocket();
         context.pipeline()
-                .addLast(new FrameBatcher(), new WebSocketFrameAggregator(MAX_FRAME_BYTES), handler)
+                .addLast(
+                        new FrameBatcher(),
+                        new WebSocketFrameAggregator(MAX_FRAME_BYTES + RequestHeader.PREFIX_BYTES),
+                        handler)
                 .remove(context.handler());
         if (gate.getLogin() == null) {
             String decoderName =
                     context.pipeline().context(RequestFrameDecoder.class).name();
             context.pipeline().addBefore(decoderName, null, gate.getLimiter());
         }
+    }
+
+    private void evictMessage(ChannelPipeline pipeline) {
+        handshaker.decoder.evictMessage(pipeline.context(handshaker.decoder));
+    }
+
+    /** Returns the error for the current message if only its start was kept, or else null. */
+    private @Nullable ClientError findTruncationError() {
+        return switch (handshaker.decoder.getTruncation()) {
+            case TOO_LARGE -> TOO_LARGE;
+            case EVICTED -> BufferAccount.REFUSAL;
+            case null -> gate.getLimiter().isMessageTruncated() ? TRUNCATED : null;
+        };
     }
 
     private void recordIncompleteInput(long byteCount) {
@@ -162,24 +181,25 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
     }
 
     private void handleMessage(ChannelHandlerContext context, ByteBuf message, boolean text) {
-        if (connection.hasSentClose()) {
-            // No response can follow the close, and the client takes a request without one as not run.
-            return;
-        }
         WireFormat format = MessageHeader.isPresent(message) ? MessageHeader.readFormat(message) : GraphSonFormat.TYPED;
         if (format == null) {
             connection.closeWithStatus(WebSocketCloseStatus.INVALID_MESSAGE_TYPE, "use GraphBinary 1 or GraphSON 3");
             return;
         }
-        if (gate.getLogin() == null || gate.getLimiter().isMessageTruncated()) {
-            handleBeforeLogin(context, format, message, text);
+        if (connection.hasSentClose()) {
+            // No response can follow the close, and a driver may continue the transaction on a new connection.
+            if (gate.getLogin() != null && connection.isDraining()) {
+                refuseInSessions(RefusedMessage.searchMessage(format, message), RequestDispatcher.STOPPING, _ -> {});
+            }
+        } else if (gate.getLogin() == null || findTruncationError() != null) {
+            handleHeader(context, format, message, text);
         } else {
             dispatchMessage(context, format, message, text, startRequest());
         }
     }
 
     /** Decodes only the header of {@code message}, which suffices to respond to it or to verify a password. */
-    private void handleBeforeLogin(ChannelHandlerContext context, WireFormat format, ByteBuf message, boolean text) {
+    private void handleHeader(ChannelHandlerContext context, WireFormat format, ByteBuf message, boolean text) {
         RequestHeader header = format.decodeHeader(message);
         boolean isSaslResponse = header.operation().equals(Tokens.OPS_AUTHENTICATION);
         long requestNumber = isSaslResponse ? UNGATED : startRequest();
@@ -193,10 +213,11 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
             gate.verifyResponse(header.saslResponse(), responder);
             return;
         }
+        ClientError truncationError = findTruncationError();
         gate.holdRequest(
                 responder,
-                gate.getLimiter().isMessageTruncated()
-                        ? new TruncatedRequest(format, message, responder)
+                truncationError != null
+                        ? new TruncatedRequest(format, message, truncationError, responder)
                         : new WholeRequest(context, message, responder));
     }
 
@@ -231,7 +252,7 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
             WireFormat format, ByteBuf message, boolean text, long requestNumber, ClientError error) {
         UUID requestId = Objects.requireNonNullElse(format.decodeHeader(message).id(), Responder.UNMATCHED_REQUEST_ID);
         refuseInSessions(
-                RefusedMessage.searchMessage(format, message).withKeysOf(message),
+                RefusedMessage.searchMessage(format, message).withKeysOf(format, message),
                 error,
                 new FrameResponder(format, requestId, false, text, requestNumber)::sendError);
     }
@@ -272,18 +293,12 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (cause instanceof TooLongFrameException) {
-            connection.closeWithStatus(
-                    WebSocketCloseStatus.MESSAGE_TOO_BIG,
-                    "a message is above the limit of " + QueryLimits.MAX_REQUEST_BYTES + " bytes");
-        } else {
-            context.close();
-        }
+        context.close();
     }
 
     /** Without a login, no session can tell whether the resend of a commit is stored. */
-    private static ClientError convertLoginError(ClientError error, boolean mentionsCommit) {
-        return mentionsCommit ? error.toUnknownOutcome() : error;
+    private static ClientError convertLoginError(ClientError error, boolean mayCommit) {
+        return mayCommit ? error.toUnknownOutcome() : error;
     }
 
     private final class WholeRequest implements SaslGate.HeldRequest {
@@ -325,21 +340,23 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
     private final class TruncatedRequest implements SaslGate.HeldRequest {
         private final RefusedMessage message;
         private final boolean isAttributed;
-        private final boolean mentionsCommit;
+        private final boolean mayCommit;
+        private final ClientError refusal;
         private final Responder responder;
 
-        TruncatedRequest(WireFormat format, ByteBuf prefix, Responder responder) {
+        TruncatedRequest(WireFormat format, ByteBuf prefix, ClientError refusal, Responder responder) {
             RefusedMessage found = RefusedMessage.searchMessage(format, prefix);
-            this.message = new RefusedMessage(
-                    found.sessionIds().stream()
-                            .limit(MAX_TRUNCATED_SESSION_COUNT)
-                            .toList(),
-                    found.opensTransaction());
+            this.message = found.withSessionIds(found.sessionIds().stream()
+                    .limit(MAX_TRUNCATED_SESSION_COUNT)
+                    .toList());
             // In the prefix of a longer message, an id may be a part of the query.
-            this.isAttributed = message.equals(found)
+            boolean hasWholeId = message.equals(found)
                     && !found.sessionIds().isEmpty()
                     && prefix.writerIndex() < RequestHeader.PREFIX_BYTES;
-            this.mentionsCommit = SessionIdSearch.mentionsCommit(prefix);
+            this.isAttributed =
+                    hasWholeId || (driver.namesSessionProcessor() && !SessionIdSearch.mentionsSession(prefix));
+            this.mayCommit = SessionIdSearch.mentionsCommit(prefix) || (found.mayCommit() && !isAttributed);
+            this.refusal = mayCommit && !isAttributed ? refusal.toUnknownOutcome() : refusal;
             this.responder = responder;
         }
 
@@ -354,12 +371,12 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
                                 throw StratagraphException.retryable("the message is truncated");
                             },
                             _ -> {},
-                            _ -> recordRefusal(TRUNCATED, responder::sendError));
+                            _ -> recordRefusal(refusal, responder::sendError));
         }
 
         @Override
         public void sendError(ClientError error) {
-            responder.sendError(convertLoginError(error, mentionsCommit));
+            responder.sendError(convertLoginError(error, mayCommit));
         }
 
         @Override
@@ -370,22 +387,25 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
         private void recordRefusal(ClientError error, Consumer<ClientError> sender) {
             if (!isAttributed) {
                 unattributedRefusal.recordRefusal(message);
+                if (!driver.usesOneWebSocketPerSession()) {
+                    SessionDispatcher.abortPooledTransactions(connection, Objects.requireNonNull(gate.getLogin()));
+                }
             }
             refuseInSessions(message, error, sender);
         }
     }
 
     private static final class Handshaker extends WebSocketServerHandshaker13 {
-        private final LongConsumer bufferListener;
+        private final RequestFrameDecoder decoder;
 
         Handshaker(String uri, LongConsumer bufferListener) {
             super(uri, null, false, MAX_FRAME_BYTES);
-            this.bufferListener = bufferListener;
+            this.decoder = new RequestFrameDecoder(decoderConfig(), bufferListener);
         }
 
         @Override
         protected WebSocketFrameDecoder newWebsocketDecoder() {
-            return new RequestFrameDecoder(decoderConfig(), bufferListener);
+            return decoder;
         }
     }
 

@@ -1,6 +1,8 @@
 package io.stratagraph.front.server.wire;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -20,7 +22,7 @@ public final class SessionIdSearch {
     private static final int MAX_MATCH_COUNT = 16;
 
     /** An id of the greatest length, with every character escaped. */
-    private static final int MAX_ID_BYTES = 2 << 10;
+    public static final int MAX_ID_BYTES = 2 << 10;
 
     /** In GraphBinary, the type code of an integer, a string or a UUID follows the name. In JSON, it is a member or a map's item. */
     private static final Pattern SESSION_ARGUMENT =
@@ -34,7 +36,14 @@ public final class SessionIdSearch {
 
     private static final Pattern COMMIT_NAME = Pattern.compile("commit");
 
+    private static final ByteBuf SESSION_NAME = Unpooled.copiedBuffer("session", StandardCharsets.US_ASCII);
+
     private SessionIdSearch() {}
+
+    /** Returns false if {@code bytes} certainly name no session. */
+    public static boolean mentionsSession(ByteBuf bytes) {
+        return ByteBufUtil.indexOf(SESSION_NAME, bytes) >= 0;
+    }
 
     public static Set<String> findSessionIds(ByteBuf message) {
         ByteBuf bytes = message.slice();
@@ -58,7 +67,7 @@ public final class SessionIdSearch {
     }
 
     /** Returns the text of the value at the start of {@code bytes}, or null if they are no value. */
-    static @Nullable String tryDecodeValue(ByteBuf bytes, boolean isJson) {
+    private static @Nullable String tryDecodeValue(ByteBuf bytes, boolean isJson) {
         try {
             Object value = isJson
                     ? GraphSonDecoder.decodeFirstValue(bytes)

@@ -178,4 +178,18 @@ class HttpRequestReaderTest {
                         .message())
                 .contains("malformed HTTP request");
     }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "4093, true", "10000, true", "15900, true", "19900, false"})
+    void tellsWhetherTheDiscardedPartOfABodyMayNameASession(int sessionIndex, boolean isExpected) {
+        openConnection(null);
+        channel.pipeline().get(HttpRequestReader.class).refuseConnection(BufferAccount.REFUSAL);
+        String body = new StringBuilder("x".repeat(19_993))
+                .insert(sessionIndex, "session")
+                .toString();
+
+        assertThat(sendText("POST / HTTP/1.1\r\nContent-Length: 20000\r\n\r\n" + body)
+                        .mayLackSession())
+                .isEqualTo(isExpected);
+    }
 }

@@ -7,14 +7,25 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
+import io.netty.handler.codec.http.websocketx.WebSocket13FrameEncoder;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class RequestFrameDecoderTest {
@@ -61,6 +72,74 @@ class RequestFrameDecoderTest {
         channel.writeInbound(Unpooled.buffer().writeByte(2));
         assertThat(ByteBufUtil.hexDump(channel.<WebSocketFrame>readInbound().content()))
                 .isEqualTo("0102");
+    }
+
+    /** The stream has two messages in random fragments with pings between them. Only the first may be too large or evicted. */
+    @Test
+    void passesAPrefixOfAMessageThatIsTooLargeOrEvictedAndThenTheNextMessage() {
+        int maxMessageBytes = 20_000;
+        Set<String> outcomes = new HashSet<>();
+        for (int seed = 0; seed < 1_000; seed++) {
+            Random random = new Random(seed);
+            AtomicLong bufferedBytes = new AtomicLong();
+            RequestFrameDecoder decoder = new RequestFrameDecoder(
+                    CONFIG.toBuilder().maxFramePayloadLength(maxMessageBytes).build(), bufferedBytes::set);
+            List<String> truncations = new ArrayList<>();
+            List<byte[]> received = new ArrayList<>();
+            EmbeddedChannel channel = new EmbeddedChannel(
+                    decoder,
+                    new WebSocketFrameAggregator(2 * maxMessageBytes),
+                    new SimpleChannelInboundHandler<BinaryWebSocketFrame>() {
+                        @Override
+                        protected void channelRead0(ChannelHandlerContext context, BinaryWebSocketFrame frame) {
+                            truncations.add(String.valueOf(decoder.getTruncation()));
+                            received.add(ByteBufUtil.getBytes(frame.content()));
+                        }
+                    });
+            ByteBuf stream = Unpooled.buffer();
+            byte[] first = writeMessage(stream, 1 + random.nextInt(2 * maxMessageBytes), random);
+            byte[] second = writeMessage(stream, 1 + random.nextInt(maxMessageBytes), random);
+            boolean isEvicted = false;
+            while (stream.isReadable()) {
+                channel.writeInbound(stream.readBytes(Math.min(1 << random.nextInt(13), stream.readableBytes())));
+                if (received.isEmpty() && bufferedBytes.get() > 5_000 && random.nextInt(20) == 0) {
+                    isEvicted = true;
+                    decoder.evictMessage(channel.pipeline().context(decoder));
+                    channel.runPendingTasks();
+                    assertThat(bufferedBytes.get()).as("seed=%d", seed).isLessThan(200);
+                }
+            }
+
+            String expected = isEvicted ? "EVICTED" : first.length > maxMessageBytes ? "TOO_LARGE" : "null";
+            assertThat(truncations).as("seed=%d", seed).containsExactly(expected, "null");
+            int firstLength = expected.equals("null") ? first.length : received.getFirst().length;
+            assertThat(received).as("seed=%d", seed).containsExactly(Arrays.copyOf(first, firstLength), second);
+            assertThat(bufferedBytes).hasValue(0);
+            outcomes.add(expected);
+            channel.finishAndReleaseAll();
+        }
+        assertThat(outcomes).hasSize(3);
+    }
+
+    /** Appends a random message of {@code byteCount} bytes to {@code stream}, and returns it. */
+    static byte[] writeMessage(ByteBuf stream, int byteCount, Random random) {
+        byte[] message = new byte[byteCount];
+        random.nextBytes(message);
+        EmbeddedChannel client = new EmbeddedChannel(new WebSocket13FrameEncoder(true));
+        for (int offset = 0; offset < byteCount; ) {
+            int end = Math.min(byteCount, offset + 1 + random.nextInt(2 * byteCount));
+            ByteBuf fragment = Unpooled.wrappedBuffer(message, offset, end - offset);
+            client.writeOutbound(
+                    offset == 0
+                            ? new BinaryWebSocketFrame(end == byteCount, 0, fragment)
+                            : new ContinuationWebSocketFrame(end == byteCount, 0, fragment),
+                    new PingWebSocketFrame());
+            offset = end;
+        }
+        for (ByteBuf bytes; (bytes = client.readOutbound()) != null; bytes.release()) {
+            stream.writeBytes(bytes);
+        }
+        return message;
     }
 
     /** A few frames lack the mask bit, or have a longer length field than they need. */

@@ -9,9 +9,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.WebSocket13FrameEncoder;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import java.util.ArrayList;
@@ -49,24 +46,10 @@ class UnauthenticatedFrameLimiterTest {
 
     /** Sends a random message in random fragments with pings between them, split into random reads. */
     private byte[] sendMessage(EmbeddedChannel server, int byteCount) {
-        byte[] message = new byte[byteCount];
-        random.nextBytes(message);
-        EmbeddedChannel client = new EmbeddedChannel(new WebSocket13FrameEncoder(true));
-        for (int offset = 0; offset < byteCount; ) {
-            int end = Math.min(byteCount, offset + 1 + random.nextInt(2 * byteCount));
-            ByteBuf fragment = Unpooled.wrappedBuffer(message, offset, end - offset);
-            client.writeOutbound(
-                    offset == 0
-                            ? new BinaryWebSocketFrame(end == byteCount, 0, fragment)
-                            : new ContinuationWebSocketFrame(end == byteCount, 0, fragment),
-                    new PingWebSocketFrame());
-            offset = end;
-        }
-        for (ByteBuf bytes = client.readOutbound(); bytes != null; bytes = client.readOutbound()) {
-            while (bytes.isReadable()) {
-                server.writeInbound(bytes.readBytes(Math.min(bytes.readableBytes(), 1 << random.nextInt(18))));
-            }
-            bytes.release();
+        ByteBuf stream = Unpooled.buffer();
+        byte[] message = RequestFrameDecoderTest.writeMessage(stream, byteCount, random);
+        while (stream.isReadable()) {
+            server.writeInbound(stream.readBytes(Math.min(stream.readableBytes(), 1 << random.nextInt(18))));
         }
         return message;
     }

@@ -32,8 +32,12 @@ class IdempotencyKeySearchTest {
                 Map.of("gremlin", "g.addV()", "idempotencyKey", 4711L),
                 Map.of("gremlin", "g.with('idempotencyKey', '4711').addV()"),
                 Map.of("gremlin", "g.with(\"idempotencyKey\", \"4711\").addV()"),
-                Map.of("gremlin", "g.with('idempotencyKey', 4711L).addV()"),
-                Map.of("gremlin", "g.with('idempotencyKey', k).addV()", "bindings", Map.of("k", "4711")));
+                Map.of("gremlin", "g.with('idempotencyKey',\n  '4711').addV()"),
+                Map.of(
+                        "gremlin",
+                        "g.with('idempotencyKey', k).addV()",
+                        "bindings",
+                        Map.of("k", "4711", "rows", List.of(Map.of("k", 1)))));
         for (Map<String, Object> arguments : forms) {
             RequestMessage.Builder request = RequestMessage.build("eval");
             arguments.forEach(request::addArg);
@@ -41,9 +45,25 @@ class IdempotencyKeySearchTest {
                     serializer.serializeRequestAsBinary(request.create(), new UnpooledByteBufAllocator(false));
             message.skipBytes(message.readUnsignedByte());
 
-            assertThat(IdempotencyKeySearch.findKeys(message))
+            assertThat(IdempotencyKeySearch.findKeys(
+                            isBinary ? GraphBinaryFormat.STANDARD : GraphSonFormat.TYPED, message))
                     .as("%s", arguments)
-                    .contains("4711");
+                    .isEqualTo(new IdempotencyKeySearch.Keys(List.of("4711"), true));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "g.with('idempotencyKey', 0x10)",
+                "g.with('idempotencyKey', UUID('f47af10b-58cc-4372-a567-0f02b2f3d479'))",
+                "g.with('idempotencyKey', 'a\\tb')",
+                "g.with('idempotencyKey', \"o'brien\")",
+                "g.with('idempotencyKey', 'a' + 'b')",
+                "g.with('idempotencyKey', 'a').withStrategies(new OptionsStrategy(idempotencyKey: 'b'))"
+            })
+    void knowsNoKeyOfAnotherForm(String script) {
+        assertThat(IdempotencyKeySearch.findKeys(Map.of("gremlin", script)))
+                .isEqualTo(IdempotencyKeySearch.Keys.UNKNOWN);
     }
 }
