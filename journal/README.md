@@ -137,6 +137,7 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [driver-values](decisions/driver-values.md) | Values that a client cannot read |
 | [unauthenticated-input](decisions/unauthenticated-input.md) | Limits before authentication |
 | [unauthenticated-budget](decisions/unauthenticated-budget.md) | One budget for every kind of input before a login |
+| [unknown-session-and-key](decisions/unknown-session-and-key.md) | A refusal fails closed if its session or idempotency key is unknown |
 | [safe-defaults](decisions/safe-defaults.md) | Ignored input, and changes without consent |
 | [bulk-load](decisions/bulk-load.md) | Loading through ordinary transactions |
 | [csv-ambiguity](decisions/csv-ambiguity.md) | What the CSV loader refuses |
