@@ -8,3 +8,5 @@
 - **Test:** `ExtremumTest.reducesAListToOneRepresentationInAnyOrder`.
 
 The first fix passed the items themselves to the second pass, and failed on the summaries that storage returns for `outE().values(k).fold()`. `DifferentialTest` showed that.
+
+A tester of that fix suspected that three numbers of mixed types still depend on their order. They did: the minimum of `[1e30f, 9007199254740993L, 1, 1]` was a float or a double, because each promotion may round. The second pass now takes the types in a fixed order; see `ExtremumTest.promotesTheExtremumOfMixedNumbersAlikeInAnyOrder`.

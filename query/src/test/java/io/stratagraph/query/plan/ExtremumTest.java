@@ -10,9 +10,12 @@ import java.math.BigInteger;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Date;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -58,6 +61,35 @@ class ExtremumTest {
                         .forEach(second -> assertThat(reduction.reduceItems(List.of(first, second)))
                                 .hasToString(String.valueOf(reduction.reduceItems(List.of(second, first)))));
             }
+        }
+    }
+
+    @Test
+    void promotesTheExtremumOfMixedNumbersAlikeInAnyOrder() {
+        List<Object> numbers = List.of(
+                (byte) 1,
+                1,
+                16_777_217,
+                1L,
+                (1L << 53) + 1,
+                0.1f,
+                1e30f,
+                0.1,
+                2.5,
+                BigInteger.TWO,
+                new BigDecimal("1.50"));
+        Random random = new Random(1);
+        for (int index = 0; index < 5_000; index++) {
+            List<Object> items = new ArrayList<>(random.ints(random.nextInt(3, 6), 0, numbers.size())
+                    .mapToObj(numbers::get)
+                    .toList());
+            Reduction reduction = random.nextBoolean() ? Reduction.MIN : Reduction.MAX;
+            Object expected = reduction.reduceItems(items);
+            Collections.shuffle(items, random);
+
+            assertThat(reduction.reduceItems(items))
+                    .as("%s of %s", reduction, items)
+                    .isEqualTo(expected);
         }
     }
 

@@ -6,7 +6,9 @@ import io.stratagraph.model.value.NumberSum;
 import io.stratagraph.query.language.Reducer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BinaryOperator;
 import org.apache.tinkerpop.gremlin.process.traversal.step.util.BulkSet;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +70,11 @@ public enum Reduction {
         // A reducer keeps its left operand on a tie, so this pass changes only the type.
         Accumulator promotion = new ExtremumAccumulator(this == MIN ? Reducer.MIN : Reducer.MAX);
         promotion.addValue(result, 1);
-        CanonicalValues.ignoreBulk(items).forEach(item -> promotion.addValue(item, 1));
+        // Each promotion may round, so the types have a fixed order.
+        CanonicalValues.ignoreBulk(items).stream()
+                .filter(Objects::nonNull)
+                .sorted(Comparator.comparing(item -> item.getClass().getName()))
+                .forEach(item -> promotion.addValue(item, 1));
         return promotion.getResult();
     }
 
