@@ -5,8 +5,8 @@ import io.stratagraph.model.value.GremlinValues;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
+import org.apache.tinkerpop.gremlin.process.traversal.Merge;
 import org.apache.tinkerpop.gremlin.process.traversal.Order;
 import org.apache.tinkerpop.gremlin.process.traversal.Scope;
 import org.jspecify.annotations.Nullable;
@@ -16,10 +16,6 @@ import org.jspecify.annotations.Nullable;
  * a sequence, such as the result of another sort, stays stable instead; no such sort is pushed down.
  */
 final class TieBreakerInserter {
-    /** The steps that emit all results of their child traversals. */
-    private static final Set<String> FLATTENING_STEPS =
-            Set.of("local", "flatMap", "union", "coalesce", "choose", "option", "optional", "repeat", "match");
-
     private boolean hasSorted;
 
     private TieBreakerInserter() {}
@@ -38,12 +34,6 @@ final class TieBreakerInserter {
                 case "outE", "inE", "bothE", "toE" -> isSequence = false;
                 case "out", "in", "both" -> isSequence &= hasSorted;
                 case "inject", "unfold" -> isSequence = true;
-                // One result per input has the order of the inputs.
-                case "limit" -> {
-                    if (!isRoot && arguments.length == 1 && GremlinValues.areEqual(arguments[0], 1)) {
-                        isSequence = isInputSequence;
-                    }
-                }
                 case "order" -> {
                     if (!isSequence && (arguments.length == 0 || arguments[0] == Scope.global)) {
                         appendTieBreaker(steps, index + 1);
@@ -51,30 +41,60 @@ final class TieBreakerInserter {
                     isSequence = true;
                     hasSorted = true;
                 }
-                default -> isSequence = visitChildren(steps.get(index), isSequence);
-            }
-        }
-        return isSequence;
-    }
-
-    private boolean visitChildren(Bytecode.Instruction step, boolean isInputSequence) {
-        boolean isSequence = isInputSequence && !emitsOnlyChildResults(step);
-        for (int index = 0; index < step.getArguments().length; index++) {
-            if (step.getArguments()[index] instanceof Bytecode child) {
-                boolean hadSorted = hasSorted;
-                boolean isChildSequence = visitSteps(child.getStepInstructions(), isInputSequence, false);
-                if (FLATTENING_STEPS.contains(step.getOperator())
-                        && !(index == 0 && step.getOperator().equals("choose"))) {
-                    isSequence |= isChildSequence;
-                } else {
-                    hasSorted = hadSorted;
+                default -> {
+                    isSequence = visitChildren(steps.get(index), isSequence);
+                    // One result per input has the order of the inputs.
+                    if (!isRoot && emitsOneResult(steps.get(index))) {
+                        isSequence = isInputSequence;
+                    }
                 }
             }
         }
         return isSequence;
     }
 
-    /** The output of such a step is a sequence only if that of a child is. */
+    private static boolean emitsOneResult(Bytecode.Instruction step) {
+        Object[] arguments = step.getArguments();
+        boolean isGlobal = arguments.length == 0 || (arguments.length == 1 && arguments[0] == Scope.global);
+        return switch (step.getOperator()) {
+            case "fold", "cap" -> true;
+            case "count", "sum", "min", "max", "mean", "group", "groupCount", "tree" -> isGlobal;
+            case "limit", "tail" -> isGlobal || (arguments.length == 1 && GremlinValues.areEqual(arguments[0], 1));
+            default -> false;
+        };
+    }
+
+    /** One child that ends the sequence of the input ends it for all. After a sort, one child that keeps it keeps it for all. */
+    private boolean visitChildren(Bytecode.Instruction step, boolean isInputSequence) {
+        boolean isAnySequence = isInputSequence && !emitsOnlyChildResults(step);
+        boolean areAllSequences = true;
+        for (int index = 0; index < step.getArguments().length; index++) {
+            if (step.getArguments()[index] instanceof Bytecode child) {
+                boolean hadSorted = hasSorted;
+                boolean isChildSequence = visitSteps(child.getStepInstructions(), isInputSequence, false);
+                if (emitsChildResults(step, index)) {
+                    isAnySequence |= isChildSequence;
+                    areAllSequences &= isChildSequence;
+                } else {
+                    hasSorted = hadSorted;
+                }
+            }
+        }
+        return isInputSequence && !hasSorted ? areAllSequences : isAnySequence;
+    }
+
+    /** Returns whether {@code step} emits all results of the child that is its argument at {@code index}. */
+    private static boolean emitsChildResults(Bytecode.Instruction step, int index) {
+        Object[] arguments = step.getArguments();
+        return switch (step.getOperator()) {
+            case "local", "flatMap", "union", "coalesce", "optional", "repeat", "match" -> true;
+            case "choose" -> index > 0;
+            case "option" -> index == arguments.length - 1 && !(arguments[0] instanceof Merge);
+            default -> false;
+        };
+    }
+
+    /** Such a step never passes on its input. */
     private static boolean emitsOnlyChildResults(Bytecode.Instruction step) {
         return switch (step.getOperator()) {
             case "local", "flatMap", "union", "coalesce", "repeat" -> true;

@@ -43,19 +43,32 @@ class ScriptGrammarTest {
     private static final GraphTraversalSource G = EmptyGraph.instance().traversal();
 
     /**
-     * Has a value that differs between two parses; an option, an optimization strategy, an empty list of ids or a flag of {@code valueMap}, which do not stay in the traversal; or a {@code tail()}
+     * Has a value that differs between two parses; an option, an optimization strategy or a flag of {@code valueMap}, which do not stay in the traversal; or a {@code tail()}
      * for which TinkerPop allocates gigabytes.
      */
     private static final Pattern NOT_COMPARABLE =
             Pattern.compile("(UUID|[dD]ate[tT]ime)\\(\\)|^g\\.with\\(|OptionsStrategy|tail\\([\\w.,]*\\d{10}"
-                    + "|\\b[VE]\\((\\[]|\\{})\\)|valueMap\\(false|withStrategies\\(.*(" + listOptimizationStrategies()
+                    + "|valueMap\\(false|withStrategies\\(.*(" + listOptimizationStrategies()
                     + ")");
 
     /** Scripts that need a GraphComputer or a file or exceed a limit, and those in which TinkerPop truncates or ignores an argument. */
     private static final Pattern INTENDED_REFUSAL = Pattern.compile(
             "has no GraphComputer|VertexProgramStrategy|named (IO|PageRank|PeerPressure|ShortestPath|ConnectedComponent)\\."
                     + "|takes a (32|64)-bit integer|a range takes|exceeds the limit|runs no traversal|not a supported strategy"
-                    + "|takes one step label|once per merge step|is null or an empty binding|is ambiguous; end a|floating-point type");
+                    + "|takes one step label|once per merge step");
+
+    private static final Pattern EMPTY_ID_LIST = Pattern.compile("(?<=\\b[VE]\\()(\\[]|\\{})(?=\\))");
+
+    /** Each refusal is intended only for a script that has the pattern under its message. */
+    private static final Map<String, Pattern> REFUSED_INPUTS = Map.of(
+            "is empty, and the request writes",
+                    Pattern.compile("(?=.*" + EMPTY_ID_LIST + ").*(add[VE]|merge[VE]|property|drop)\\("),
+            "is null or an empty binding",
+                    Pattern.compile("(?=.*merge[VE]\\(null\\))(.*onMatch|(.*(add[VE]|merge[VE]|property|drop)\\(){2})"),
+            "is ambiguous; end a", Pattern.compile("(?i)\\b0(x[\\p{XDigit}_]*b|[\\d_]+n)\\b"));
+
+    /** How TinkerPop's parser describes a number that has overflowed or become zero. */
+    private static final Pattern SATURATED_NUMBER = Pattern.compile("(Float|Double):-?(Infinity|0\\.0\\b)");
 
     /** {@code has(key, traversal)} keeps its meaning of 3.7. In 3.8 it compares with the traversal, and matches nothing. */
     private static final Pattern LEGACY_HAS = Pattern.compile("has\\[\\S*, \\[]\\[");
@@ -63,13 +76,13 @@ class ScriptGrammarTest {
     /** The position of the zero that later grammars than 3.8.1 let {@code .5} omit. */
     private static final Pattern OMITTED_ZERO = Pattern.compile("(?<=^g\\.inject\\([+-]?)(?=\\.\\d)");
 
-    /** The description of a traversal, or why there is none. */
-    private record Outcome(String description, RuntimeException failure) {
+    /** The description of the bytecode of a traversal, or why there is none, and that of its steps. */
+    private record Outcome(String description, String steps, boolean hasOrderedAddStep, RuntimeException failure) {
         static Outcome of(Supplier<Traversal<?, ?>> parser) {
             try {
-                return new Outcome(describeTraversal(parser.get().asAdmin()), null);
+                return describeTraversal(parser.get().asAdmin());
             } catch (RuntimeException failure) {
-                return new Outcome(failure.toString(), failure);
+                return new Outcome(failure.toString(), "", false, failure);
             }
         }
     }
@@ -117,11 +130,9 @@ class ScriptGrammarTest {
             }
             Outcome expected = Outcome.of(() -> parseWithAntlr(script));
             Outcome actual = Outcome.of(() -> parseWithScriptParser(script));
-            if (!isCompatible(expected, actual)) {
+            if (!isCompatible(script, expected, actual)) {
                 differences.put(
-                        script.text(),
-                        "%n%s%n  expected %s%n  actual   %s"
-                                .formatted(script.text(), expected.description(), actual.description()));
+                        script.text(), "%n%s%n  expected %s%n  actual   %s".formatted(script.text(), expected, actual));
             } else if (expected.failure() == null && actual.failure() == null) {
                 equalCount++;
             }
@@ -132,10 +143,13 @@ class ScriptGrammarTest {
         return equalCount;
     }
 
-    private static boolean isCompatible(Outcome expected, Outcome actual) {
+    private static boolean isCompatible(Script script, Outcome expected, Outcome actual) {
         if (actual.failure() != null) {
-            return expected.failure() != null
-                    || INTENDED_REFUSAL.matcher(actual.description()).find();
+            return expected.failure() != null || isIntendedRefusal(script, expected, actual.description());
+        }
+        // Such a step has no counterpart in TinkerPop. FoldedPropertiesTest checks what it stores.
+        if (expected.failure() == null && actual.hasOrderedAddStep()) {
+            return expected.description().equals(actual.description());
         }
         // TinkerPop fails on some scripts that its grammar allows, such as 1_0.5.
         return expected.failure() == null
@@ -145,10 +159,21 @@ class ScriptGrammarTest {
                         && expected.failure().getCause() == null);
     }
 
+    private static boolean isIntendedRefusal(Script script, Outcome expected, String message) {
+        return INTENDED_REFUSAL.matcher(message).find()
+                || (message.contains("floating-point type")
+                        && SATURATED_NUMBER.matcher(expected.description()).find())
+                || REFUSED_INPUTS.entrySet().stream()
+                        .anyMatch(refusal -> message.contains(refusal.getKey())
+                                && refusal.getValue().matcher(script.text()).find());
+    }
+
+    /** An empty list of ids selects nothing, as a list of null does in TinkerPop. */
     private static Traversal<?, ?> parseWithAntlr(Script script) {
         var visitor = new GremlinAntlrToJava(G, new VariableResolver.DirectVariableResolver(script.bindings()));
+        String text = EMPTY_ID_LIST.matcher(script.text()).replaceAll("[null]");
         return (Traversal<?, ?>)
-                GremlinQueryParser.parse(OMITTED_ZERO.matcher(script.text()).replaceAll("0"), visitor);
+                GremlinQueryParser.parse(OMITTED_ZERO.matcher(text).replaceAll("0"), visitor);
     }
 
     private static Traversal<?, ?> parseWithScriptParser(Script script) {
@@ -157,14 +182,13 @@ class ScriptGrammarTest {
     }
 
     /** Sorts the characters of the steps where they may contain a set or a map, which print in no fixed order. */
-    private static String describeTraversal(Traversal.Admin<?, ?> traversal) {
+    private static Outcome describeTraversal(Traversal.Admin<?, ?> traversal) {
         TraversalHelper.applyTraversalRecursively(GValueReductionStrategy.instance()::apply, traversal);
-        TraversalHelper.applyTraversalRecursively(ScriptGrammarTest::removeRepeatedWrites, traversal);
         String arguments = describeValue(traversal.getBytecode());
         String steps =
                 traversal.toString().replaceAll("@\\p{XDigit}+|Placeholder", "").replace(", [identity, ties]", "");
         if (arguments.contains("egex(")) {
-            return arguments;
+            return new Outcome(arguments, "", false, null);
         }
         if (TraversalHelper.anyStepRecursively(step -> hasListAmongIds(step.getTraversal()), traversal)) {
             // TinkerPop 3.8.1 unrolls that list, against its later releases, so the nesting of the ids differs.
@@ -174,15 +198,8 @@ class ScriptGrammarTest {
         if (steps.contains("{") || arguments.contains("Set[")) {
             Arrays.sort(characters);
         }
-        return arguments + " " + new String(characters);
-    }
-
-    private static void removeRepeatedWrites(Traversal.Admin<?, ?> traversal) {
-        for (int index = traversal.getSteps().size() - 1; index >= 0; index--) {
-            if (traversal.getSteps().get(index).getClass().getEnclosingClass() == FoldedProperties.class) {
-                traversal.removeStep(index);
-            }
-        }
+        return new Outcome(
+                arguments, new String(characters), steps.contains(OrderedAddStep.class.getSimpleName()), null);
     }
 
     private static boolean hasListAmongIds(Traversal.Admin<?, ?> traversal) {

@@ -248,6 +248,16 @@ class JavaScriptEmptyMapTest {
                 .contains("is empty");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "g.mergeV([:]).option(onMatch, lost)",
+                "g.inject(rows).unfold().mergeV([:]).option(onMatch, constant(lost))"
+            })
+    void acceptsAnEmptyMatchThatAScriptWritesAsALiteral(String script) throws Exception {
+        assertThat(submit(script)).isEqualTo(WebSocketProbe.OK);
+    }
+
     @Test
     void storesAnEmptyMapThatAScriptWritesAsALiteral() throws Exception {
         assertThat(submit("g.withSack(lost).addV().property('tags', [:]).constant(lost)"))

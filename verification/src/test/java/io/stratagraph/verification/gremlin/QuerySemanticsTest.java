@@ -540,6 +540,30 @@ class QuerySemanticsTest {
     }
 
     @Test
+    void treatsASentVertexThatNoLongerExistsAsAReference() {
+        runScript(client, CREATE_GRAPH);
+        Map<String, Object> bindings =
+                Map.of("dropped", client.submit("g.V('a2')").one().getVertex());
+        runScript(client, "g.V('a2').drop()");
+
+        assertThat(runScript(client, "g.inject([dropped]).unfold().union(identity(),label(),values())", bindings))
+                .isEqualTo("[v[a2], account]");
+        for (String write : List.of(
+                "g.V('a1').addE('paid').to(constant(dropped)).count()",
+                "g.inject([dropped]).unfold().addE('paid').to(V('a1')).count()",
+                "g.inject([dropped]).unfold().property('risk',1).count()")) {
+            Client session = driver.connect(UUID.randomUUID().toString());
+            try {
+                runScript(session, "g.tx().begin()");
+                assertThatThrownBy(() -> runScript(session, write, bindings), write)
+                        .hasMessageContaining("INVALID_REQUEST");
+            } finally {
+                session.close();
+            }
+        }
+    }
+
+    @Test
     void sharesOneLargeValueAmongManyTraversers() {
         runScript(client, CREATE_GRAPH);
         runScript(client, "g.V('a1').property('members',1..50000).iterate()");

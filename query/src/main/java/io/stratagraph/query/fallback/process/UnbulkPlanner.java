@@ -2,6 +2,7 @@ package io.stratagraph.query.fallback.process;
 
 import io.stratagraph.query.fallback.semantics.Steps;
 import io.stratagraph.query.fallback.structure.WorkBudget;
+import io.stratagraph.query.language.OrderedAddStep;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.tinkerpop.gremlin.process.traversal.Step;
@@ -149,7 +150,9 @@ final class UnbulkPlanner {
 
     /** Such a step has another output for each copy. */
     private static boolean addsElement(Step<?, ?> step) {
-        return step instanceof AddVertexStepContract || step instanceof AddEdgeStepContract;
+        return step instanceof AddVertexStepContract
+                || step instanceof AddEdgeStepContract
+                || step instanceof OrderedAddStep;
     }
 
     private void planTraversal(Traversal.Admin<?, ?> traversal, @Nullable Target outerTarget) {

@@ -7,11 +7,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.apache.tinkerpop.gremlin.process.traversal.Bytecode;
 import org.apache.tinkerpop.gremlin.process.traversal.Path;
@@ -19,6 +21,7 @@ import org.apache.tinkerpop.gremlin.structure.Edge;
 import org.apache.tinkerpop.gremlin.structure.Element;
 import org.apache.tinkerpop.gremlin.structure.Vertex;
 import org.apache.tinkerpop.gremlin.structure.util.Attachable;
+import org.apache.tinkerpop.gremlin.structure.util.reference.ReferenceVertex;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +39,7 @@ public final class ElementAttacher {
         this.replacement = replacement;
     }
 
-    /** Returns {@code bytecode}, which every attempt shares, or a copy with the elements of {@code graph}. Vertices are read on first use. */
+    /** Returns {@code bytecode}, which every attempt shares, or a copy with the elements of {@code graph}. */
     public static Bytecode attachElements(Bytecode bytecode, TransactionGraph graph) {
         List<Element> sentElements = new ArrayList<>();
         new ElementAttacher(element -> {
@@ -47,33 +50,37 @@ public final class ElementAttacher {
         if (sentElements.isEmpty()) {
             return bytecode;
         }
-        graph.getSearch()
-                .expectVertices(
-                        sentElements.stream().filter(Vertex.class::isInstance).toList());
-        Map<Object, Edge> edges =
-                readEdges(sentElements.stream().filter(Edge.class::isInstance).toList(), graph);
+        Map<Object, Element> vertices = readElements(sentElements, Vertex.class, graph.getSearch()::getVertices);
+        Map<Object, Element> edges = readElements(sentElements, Edge.class, graph.getSearch()::getEdges);
         return new ElementAttacher(element -> {
-                    Element stored = element instanceof Vertex vertex
-                            ? graph.attachVertex(vertex)
-                            : edges.get(CanonicalValues.canonicalize(element.id()));
-                    if (stored == null) {
-                        throw StratagraphException.invalidRequest(
-                                "the request contains the edge with id=%s, which does not exist"
-                                        .formatted(element.id()));
-                    }
-                    return stored;
+                    Element stored = (element instanceof Vertex ? vertices : edges)
+                            .get(CanonicalValues.canonicalize(element.id()));
+                    return stored == null ? replaceAbsentElement(element) : stored;
                 })
                 .replaceInTraversal(bytecode);
     }
 
-    private static Map<Object, Edge> readEdges(List<Element> sentEdges, TransactionGraph graph) {
-        Map<Object, Edge> edges = new HashMap<>();
-        if (!sentEdges.isEmpty()) {
-            graph.getSearch()
-                    .getEdges(sentEdges)
-                    .forEachRemaining(edge -> edges.put(CanonicalValues.canonicalize(edge.id()), edge));
+    /** A reference has an id and a label, but no properties or edges, and refuses writes. */
+    private static Element replaceAbsentElement(Element element) {
+        if (element instanceof Vertex vertex) {
+            return new ReferenceVertex(vertex);
         }
-        return edges;
+        throw StratagraphException.invalidRequest(
+                "the request contains the edge with id=%s, which does not exist".formatted(element.id()));
+    }
+
+    /** Returns by id those of {@code sentElements} that have {@code type} and exist. */
+    private static Map<Object, Element> readElements(
+            List<Element> sentElements,
+            Class<? extends Element> type,
+            Function<List<?>, Iterator<? extends Element>> reader) {
+        List<Element> selected = sentElements.stream().filter(type::isInstance).toList();
+        Map<Object, Element> elements = new HashMap<>();
+        if (!selected.isEmpty()) {
+            reader.apply(selected)
+                    .forEachRemaining(stored -> elements.put(CanonicalValues.canonicalize(stored.id()), stored));
+        }
+        return elements;
     }
 
     private Bytecode replaceInTraversal(Bytecode traversal) {
