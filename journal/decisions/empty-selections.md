@@ -21,12 +21,12 @@ A template is derived from a request that has passed it, and the length of a lis
 
 | Match | Outcome | Why |
 | --- | --- | --- |
-| An empty map from the JavaScript driver, where that driver loses entries | Refused | It may have been `{email: undefined}`, and even the returned vertices would be wrong |
+| An empty map in the bytecode of any JavaScript driver, or in a binding where that driver loses entries | Refused | It may have been `{email: undefined}`, and even the returned vertices would be wrong |
 | Null, or an empty binding or result of an argument statement | Refused if the request has `onMatch` or another write | Gherkin specifies `mergeV(null)` by itself. `JSON.stringify` drops `undefined` over HTTP too, where no driver is known |
 | Computed, and empty or null | Refused | `project()` omits each key that a row lacks, in every driver |
 | An empty list under `T.id`, `OUT` or `IN` | Refused | The fallback passed it to `V()` |
 | An empty map as `option(outV)` or `option(inV)` | Refused | It selected an arbitrary vertex |
-| `[:]` in a script's text, or an empty map in the bytecode of another driver | Every element | It is the program's own statement, and four Gherkin scenarios use it with `onMatch` |
+| `[:]` in a script's text, or an empty map in the bytecode of another driver | Every element | Gherkin scenarios send it with `onMatch` through the Java driver. Bytecode does not tell a literal from a variable, so an empty dict or map of Python, Java, Go or .NET is not protected |
 
 The first attempt recognized a binding by the identity of its map. That failed, because `Bytecode` copies every map; the parser now replaces it.
 

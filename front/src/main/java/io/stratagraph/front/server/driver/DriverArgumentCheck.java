@@ -185,6 +185,9 @@ public final class DriverArgumentCheck {
             }
             takesProperties &= !(argument instanceof String || argument instanceof T);
         }
+        if (sendsFieldsAsMap) {
+            EmptyMapMarker.markEmptyMatch(step);
+        }
     }
 
     private void checkMap(Map<?, ?> map, boolean isInMap) {

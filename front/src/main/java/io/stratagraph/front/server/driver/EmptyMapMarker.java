@@ -32,6 +32,17 @@ final class EmptyMapMarker {
         return arguments;
     }
 
+    /** Marks only the match of a merge, which is also empty for a missing field, a {@code Promise} or an object that has only getters. */
+    static void markEmptyMatch(Bytecode.Instruction step) {
+        Object[] arguments = step.getArguments();
+        if ((step.getOperator().equals("mergeV") || step.getOperator().equals("mergeE"))
+                && arguments.length == 1
+                && arguments[0] instanceof Map<?, ?> match
+                && match.isEmpty()) {
+            arguments[0] = SuspectMap.PLACEHOLDER;
+        }
+    }
+
     private static @Nullable Object markValue(@Nullable Object value) {
         switch (value) {
             case Map<?, ?> map -> {

@@ -73,6 +73,20 @@ class DriverArgumentCheckTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"g.mergeV([:]).option(onMatch, [a: 1])", "g.mergeE([:])", "g.inject(1).local(mergeV([:]))"})
+    void refusesAnEmptyMatchInTheBytecodeOfEveryJavaScriptDriver(String script) {
+        for (String userAgent : List.of(JAVASCRIPT, "app Gremlin-Javascript.3.8.2")) {
+            for (boolean isBinary : List.of(false, true)) {
+                Bytecode bytecode = Query.parseTraversal(script, Map.of());
+                checkRequest(isBinary, userAgent, bytecode, Map.of());
+
+                assertThatThrownBy(() -> Query.fromBytecode(bytecode), "userAgent=%s isBinary=%s", userAgent, isBinary)
+                        .hasMessageContaining("is empty, and would select every element");
+            }
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"idempotencyKey", "isolation"})
     void refusesAnOptionThatGoOrDotNetMayShareWithOtherRequests(String name) {
         assertThatThrownBy(() -> checkOptions(GO, List.of(List.of(name, "userAgent"))))
