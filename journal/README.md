@@ -118,6 +118,7 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [query-semantics](decisions/query-semantics.md) | Optimizations that changed results |
 | [plan-node-traits](decisions/plan-node-traits.md) | One exhaustive classification of plan nodes |
 | [empty-selections](decisions/empty-selections.md) | Empty lists of ids, and empty matches of a merge |
+| [ordered-properties-of-a-new-element](decisions/ordered-properties-of-a-new-element.md) | The order of `property()` steps after `addV()` and `addE()` |
 | [value-semantics](decisions/value-semantics.md) | Equality, sums and conversions |
 | [path-equality](decisions/path-equality.md) | Correcting the equality of paths without replacing TinkerPop's classes |
 | [vertex-property-ids-are-strings](decisions/vertex-property-ids-are-strings.md) | Unique ids of vertex properties |
