@@ -13,3 +13,5 @@ Found by a model tester of this release's changes (t-front-1, -3, -4 and -6). [O
 
 **Still open:** a first request whose session is never read (`QueryLimitsTest.endsATransactionWhoseFirstRequestIsRefusedBeforeItsSessionIsRead`), and K5 over HTTP
 (`SessionBindingTest.commitsNothingOverHttpAfterARequestWasLostAtAnotherFrontServer`). Both tests are expected to fail. In K5 the committing server gets exactly the bytes of a correct, shorter transaction.
+
+The script of t-front-6 expects status 503 for the refused write, which is now 500. With that status it passes, and the test above is as strict.
