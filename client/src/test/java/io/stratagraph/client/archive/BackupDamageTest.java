@@ -118,17 +118,19 @@ class BackupDamageTest {
     @ValueSource(longs = {5, 6})
     void writesExactlyOrNamesTheFileOfADamagedRequest(long seed) throws Exception {
         try (FaultyS3Server server = new FaultyS3Server()) {
-            Location url = server.getLocation("backup");
             Random random = new Random(seed);
             List<Fault> faults = List.of(
                     Fault.FLIP_REQUEST, Fault.FLIP_STORED, Fault.CUT_AFTER_STATUS_LINE, Fault.CUT_ERROR_RESPONSE);
             List<Request> victims = new CopyOnWriteArrayList<>();
             for (int uploadIndex = 0; uploadIndex == 0 || !victims.isEmpty(); uploadIndex++) {
-                server.objects.clear();
+                // The server may still receive the requests of a failed command, so each has its own directory.
+                String directoryName = "backup" + uploadIndex;
+                Location url = server.getLocation(directoryName);
                 victims.clear();
                 Fault fault = faults.get(random.nextInt(faults.size()));
                 AtomicInteger remainingCount = new AtomicInteger(uploadIndex);
                 server.faultSelector = request -> (request.method().equals("PUT") || request.completesUpload())
+                                && request.key().startsWith(directoryName + "/")
                                 && !request.key().contains("UNFINISHED")
                                 && !request.key().endsWith("changes.cursor")
                                 && remainingCount.getAndDecrement() == 0
