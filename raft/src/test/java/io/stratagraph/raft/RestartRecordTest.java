@@ -138,6 +138,23 @@ class RestartRecordTest {
     }
 
     @Test
+    void soleVoterThatWasPausedLongAgoStaysActiveWhenItsFirstPeerJoins() {
+        SimulatedRaftCluster growing = new SimulatedRaftCluster(1, 2, 1, 1, RaftOptions.MINIMAL);
+        Member voter = growing.waitForLeader(0);
+        long incarnation = voter.getGroup(0).getIncarnation();
+        voter.node.pause();
+        growing.simulation.runFor(Duration.ofSeconds(65));
+        voter.node.resume();
+        growing.simulation.runFor(Duration.ofSeconds(10));
+
+        growing.simulation.await(
+                voter.getGroup(0).addLearner(growing.members.getLast().getName()));
+        growing.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(voter.getGroup(0).getIncarnation()).isEqualTo(incarnation);
+    }
+
+    @Test
     void longPauseAndStepOfTheClockKeepAReplicaActive() {
         third.node.crash();
         follower.node.pause();

@@ -26,7 +26,8 @@ final class AbsenceMonitor {
         readClock(epochMillis);
     }
 
-    void onMessageOfKnownConnection() {
+    /** Reports a message on a connection from before the skipped time, or that no replica has a peer which could send one. */
+    void onConnectionsIntact() {
         hasSkippedTime = hasSkippedTime && ticksSinceSkip < BUFFERED_TICKS;
     }
 

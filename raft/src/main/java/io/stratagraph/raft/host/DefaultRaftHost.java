@@ -294,6 +294,9 @@ public final class DefaultRaftHost implements RaftHost {
         transport.tick();
         stallMonitor.onTick(tickCount, loop.getNanos());
         absenceMonitor.onTick(runtime.getEpochMillis());
+        if (absenceMonitor.hasSkippedTime() && !hasPeer()) {
+            absenceMonitor.onConnectionsIntact();
+        }
         if (tickCount % RECORD_RENEWAL_TICKS == 0 && !absenceMonitor.hasSkippedTime()) {
             groups.keySet().forEach(restartRecords::renewRecord);
         }
@@ -323,6 +326,12 @@ public final class DefaultRaftHost implements RaftHost {
         }
     }
 
+    private boolean hasPeer() {
+        return groups.values().stream()
+                .flatMap(group -> group.getConfiguration().getMembers().stream())
+                .anyMatch(member -> !member.equals(nodeName));
+    }
+
     /** The node's logs grow for a follower only until they equal the free space. */
     private long getFreeBytesPerLog() {
         return runtime.getDisk().getFreeBytes() / runtime.getLoopRuntimes().size();
@@ -330,7 +339,7 @@ public final class DefaultRaftHost implements RaftHost {
 
     private void receiveMessage(RpcPeer connection, Envelope envelope) {
         if (transport.isKnownConnection(envelope.sender(), connection)) {
-            absenceMonitor.onMessageOfKnownConnection();
+            absenceMonitor.onConnectionsIntact();
         } else if (absenceMonitor.onMessageOfNewConnection(runtime.getEpochMillis())) {
             List.copyOf(groups.values()).forEach(HostedGroup::distrustState);
         }
