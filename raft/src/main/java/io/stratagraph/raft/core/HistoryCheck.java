@@ -41,8 +41,9 @@ final class HistoryCheck {
         if (epoch != reportedAbandonedEpoch) {
             reportedAbandonedEpoch = epoch;
             LOG.warn(
-                    "Group {} ignores node={}, whose term={} belongs to a history that restored disks have abandoned. If it holds a replica, start it with an empty data directory",
+                    "Group {} on node={} ignores node={}, whose term={} follows an accepted loss that this replica's history lacks. If all disks were returned to copies from before that loss, the ignored node is outdated. Otherwise this node is. Move the outdated node's data directory aside, and start it with an empty one",
                     replica.getGroupId(),
+                    replica.getName(),
                     sender,
                     term);
         }
