@@ -25,7 +25,7 @@ public final class MajorityClock {
      * The wall time minus the caller's monotonic clock. A majority is at or above the lower bound, and a majority is at or below the
      * upper one, so both hold while at most a minority of the clocks is wrong. They are far apart if a node is silent and another is wrong.
      */
-    public record Bounds(long lowerOffsetMicros, long upperOffsetMicros) {
+    public record Bounds(long lowerOffsetMicros, long upperOffsetMicros, boolean hasSilentNode) {
         public long getLowerEpochMillis(long nowNanos) {
             return Math.floorDiv(lowerOffsetMicros + TimeUnit.NANOSECONDS.toMicros(nowNanos), 1000);
         }
@@ -58,16 +58,16 @@ public final class MajorityClock {
                         -selectMajorityTime(reports.stream()
                                 .map(report ->
                                         report.upperOffsetMicros == NO_REPORT ? NO_REPORT : -report.upperOffsetMicros)
-                                .toList())));
+                                .toList()), reports.stream().anyMatch(Bounds::hasSilentNode)));
     }
 
     /** The node has read its clock between {@code startNanos} and {@code endNanos}, and has truncated it to {@code epochMillis}. */
     private static Bounds convertReport(long epochMillis, long startNanos, long endNanos) {
         return epochMillis == NO_REPORT
-                ? new Bounds(NO_REPORT, NO_REPORT)
+                ? new Bounds(NO_REPORT, NO_REPORT, true)
                 : new Bounds(
                         TimeUnit.MILLISECONDS.toMicros(epochMillis) - TimeUnit.NANOSECONDS.toMicros(endNanos),
-                        TimeUnit.MILLISECONDS.toMicros(epochMillis + 1) - TimeUnit.NANOSECONDS.toMicros(startNanos));
+                        TimeUnit.MILLISECONDS.toMicros(epochMillis + 1) - TimeUnit.NANOSECONDS.toMicros(startNanos), false);
     }
 
     private static Stream<NodeInfo> listNodes(ClusterMap map) {

@@ -115,7 +115,7 @@ final class HistoryRecorder {
                     : previous.computeEpochMicros(Math.max(previous.timestamp(), sample.previousTimestamp));
             long sampleMicros = sample.anchor.epochMicros();
             if (previous != null && sampleMicros + clock.getOffsetMicros() < minMicros - TOLERANCE_MICROS) {
-                // A replica that has restarted beside a silent node and a slow clock has taken the slow one.
+                // The previous leader may have had a higher offset within the same bounds.
                 clock.proposeOffset(minMicros - sampleMicros);
             }
             loggedOffsetMicros = clock.getOffsetMicros();
@@ -153,7 +153,7 @@ final class HistoryRecorder {
         if (isLoggingSamples || isLoggingSchema) {
             if (loop.getNanos() - deadlineNanos >= 0) {
                 throw StratagraphException.retryable(
-                        "The times of the latest commits are not yet recorded, which needs a majority of the storage nodes");
+                        "The times of the latest commits are not yet recorded, which needs all storage nodes, or a majority whose clocks agree");
             }
             return loop.delay(POLL_DELAY_NANOS).thenCompose(_ -> readHistory(request, deadlineNanos));
         }

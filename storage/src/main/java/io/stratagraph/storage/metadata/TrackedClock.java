@@ -17,6 +17,8 @@ final class TrackedClock {
     /** Half of the resolution of a report. */
     private static final long MARGIN_MICROS = 500;
 
+    private static final long MAX_FIRST_WIDTH_MICROS = 250_000;
+
     private final NodeRuntime runtime;
     private final Supplier<ClusterMap> mapSupplier;
     private MajorityClock.@Nullable Bounds bounds;
@@ -35,7 +37,7 @@ final class TrackedClock {
         }
         isPolling = true;
         MajorityClock.fetchBounds(runtime, mapSupplier.get()).whenComplete((result, error) -> {
-            if (error == null) {
+            if (error == null && (hasTime() || isConclusive(result))) {
                 bounds = result;
                 proposeOffset(offsetMicros);
             }
@@ -46,7 +48,12 @@ final class TrackedClock {
         });
     }
 
-    /** Returns false until a majority has reported. */
+    /** Beside a silent node, either of two distant bounds may be from the wrong clock. */
+    private static boolean isConclusive(MajorityClock.Bounds bounds) {
+        return !bounds.hasSilentNode() || bounds.upperOffsetMicros() - bounds.lowerOffsetMicros() <= MAX_FIRST_WIDTH_MICROS;
+    }
+
+    /** Returns false until all nodes have reported, or a majority that agrees. */
     boolean hasTime() {
         return bounds != null;
     }

@@ -55,6 +55,24 @@ class CommitHistoryTest {
     }
 
     @Test
+    void datesNothingByOneSlowClockWhileAnotherNodeIsDown() {
+        cluster.nodes.getFirst().setWallClockError(Duration.ofSeconds(-600));
+        cluster.nodes.getLast().kill();
+        cluster.runForMillis(3_000);
+        setRetention(3600);
+        long startMillis = cluster.simulation.getEpochMillis();
+        long timestamp = client.getTimestamp();
+        long endMillis = cluster.simulation.getEpochMillis();
+        cluster.runForMillis(5_000);
+
+        cluster.start(cluster.nodes.getLast());
+        cluster.runForMillis(3_000);
+
+        assertThat(fetchHistory().getEpochMillis(timestamp, 0))
+                .isBetween(startMillis - TOLERANCE_MILLIS, endMillis + TOLERANCE_MILLIS);
+    }
+
+    @Test
     void standsStillIfAllClocksAreSetBack() {
         setRetention(3600);
         collectGrants();
