@@ -129,27 +129,21 @@ final class BackupRestoreCommand implements Callable<Integer> {
                 0, server -> !server.runQuery("g.V().limit(1).id()").isEmpty()));
     }
 
-    /** Changes the schema only after it has claimed the cluster, which also pauses expiry. */
+    /**
+     * Changes the schema only after it has claimed the cluster, which also pauses expiry. A resumed restore replaces the schema too, since
+     * an earlier attempt may have had the same elements at another time, or another {@code --expiry}.
+     */
     private RestoreRun claimCluster(SchemaSpec backupSchema, String digest, boolean isResumed) {
         SchemaClient schema = new SchemaClient(servers.callServer(0, server -> server));
         SchemaSpec spec = schema.addCurrentFeed(backupSchema);
-        if (isResumed) {
-            RestoreRun run = RestoreRun.resumeRestore(servers, fetchResumableMarker(digest));
-            // An earlier attempt may have applied a rule that this one omits.
-            boolean keepsRules = !expiryConsent.hasOmittedRule(schema.show());
-            schema.applyForRestore(
-                    run.marker(),
-                    spec,
-                    new ApplyOptions(keepsRules, !keepsRules && allowDrop, false),
-                    output::printProgress);
-            return run;
-        }
-        RestoreRun run = RestoreRun.beginRestore(servers, digest);
+        RestoreRun run = isResumed
+                ? RestoreRun.resumeRestore(servers, fetchResumableMarker(digest))
+                : RestoreRun.beginRestore(servers, digest);
         try {
             schema.applyForRestore(
                     run.marker(), spec, new ApplyOptions(false, allowDrop, false), output::printProgress);
         } catch (StratagraphException refusal) {
-            if (!refusal.getCode().isTransient()) {
+            if (!isResumed && !refusal.getCode().isTransient()) {
                 run.endRestore();
             }
             throw refusal;

@@ -5,9 +5,7 @@ import io.stratagraph.model.CommandException;
 import io.stratagraph.model.schema.ExpiryRule;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.admin.SchemaChange;
-import io.stratagraph.protocol.admin.SchemaReport;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -28,14 +26,12 @@ final class ExpiryConsent {
                     "Apply the backup's expiry rules although they remove restored elements, or omit all of them. Required if a rule would remove any.")
     private @Nullable Choice choice;
 
-    private List<ExpiryRule> omittedRules = List.of();
-
     /** Returns the schema to restore, or throws if the operator has yet to choose. */
     SchemaSpec selectSchema(ArchivedState state, Consumer<String> noticeListener) throws IOException {
         SchemaSpec schema = state.manifest().schema();
         if (choice == Choice.OMIT) {
-            omittedRules = schema.expiryRules();
-            omittedRules.forEach(rule -> noticeListener.accept("Omitting " + SchemaChange.describeExpiryRule(rule)));
+            schema.expiryRules()
+                    .forEach(rule -> noticeListener.accept("Omitting " + SchemaChange.describeExpiryRule(rule)));
             return new SchemaSpec(schema.indexes(), schema.edgeOrders());
         }
         Map<ExpiryRule, Long> counts =
@@ -52,10 +48,5 @@ final class ExpiryConsent {
         schema.expiryRules()
                 .forEach(rule -> noticeListener.accept("Restoring " + SchemaChange.describeExpiryRule(rule)));
         return schema;
-    }
-
-    /** Returns whether {@code current} has a rule that {@link #selectSchema} has omitted. */
-    boolean hasOmittedRule(SchemaReport current) {
-        return omittedRules.stream().map(SchemaReport.Expiry::of).anyMatch(current.expiry()::contains);
     }
 }
