@@ -6,6 +6,7 @@ import io.stratagraph.model.Version;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.protocol.backup.ArchiveHistory;
 import io.stratagraph.protocol.backup.ArchivePage;
+import io.stratagraph.protocol.feed.ClockSetback;
 import io.stratagraph.protocol.feed.CommitHistory;
 import io.stratagraph.protocol.feed.FeedCursor;
 import io.stratagraph.protocol.feed.FeedMerger;
@@ -34,6 +35,9 @@ public final class ArchiveFollower {
     private final BiFunction<FeedCursor, FeedCursor, ArchiveHistory> historyReader;
     private final Consumer<String> progressListener;
 
+    /** Those of the archive through the last segment that this follower has read or written. */
+    private List<ClockSetback> setbacks = List.of();
+
     /** The pages of one segment. */
     private record Pages(FeedCursor start, List<ArchivePage> pages, ArchiveHistory history) {
         FeedCursor getEnd() {
@@ -55,7 +59,7 @@ public final class ArchiveFollower {
 
     /** Archives all that was acknowledged before the call, and returns the end. */
     public Position followUntilCurrent() throws IOException, InterruptedException {
-        Position end = archive.findEnd();
+        Position end = loadEnd();
         ArchivePage first = pageReader.apply(end.cursor());
         archive.createHead();
         FeedCursor current = first.changes().current();
@@ -71,7 +75,7 @@ public final class ArchiveFollower {
 
     /** Ends only by an exception. A failure to write is retried, since the cluster keeps the changes meanwhile. */
     public void followForever() throws IOException, InterruptedException {
-        Position end = archive.findEnd();
+        Position end = loadEnd();
         Pages pages = readPages(end.cursor(), Duration.ZERO);
         archive.createHead();
         progressListener.accept("Following the changes from cursor=" + end.cursor());
@@ -95,6 +99,15 @@ public final class ArchiveFollower {
         }
     }
 
+    private Position loadEnd() throws IOException {
+        Segment last = archive.readLastSegment();
+        if (last == null) {
+            return archive.getStart();
+        }
+        setbacks = last.setbacks();
+        return archive.getStart().advanceBy(last);
+    }
+
     private Position appendWithRetries(Position end, Pages pages) throws InterruptedException {
         while (true) {
             try {
@@ -115,6 +128,7 @@ public final class ArchiveFollower {
             // cursor.
             ArchivePage _ = pageReader.apply(archive.findEnd().cursor());
         }
+        setbacks = ClockSetback.mergeSetbacks(setbacks, pages.history().setbacks());
         Segment segment = buildSegment(end, pages);
         archive.appendSegment(segment);
         return archive.getStart().advanceBy(segment);
@@ -158,7 +172,8 @@ public final class ArchiveFollower {
                 computeCompleteMillis(end, pages, transactions),
                 new Segment.ObservedSchema(last.epochMillis(), last.schemaVersion(), last.schemaJson()),
                 transactions,
-                pages.history().schemas());
+                pages.history().schemas(),
+                setbacks);
     }
 
     /** A restore stops before the first transaction after its time, so a cursor or a transaction completes every earlier time. */

@@ -10,6 +10,7 @@ import io.stratagraph.model.schema.ExpiryRule;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.admin.SchemaChange;
+import io.stratagraph.protocol.feed.ClockSetback;
 import io.stratagraph.protocol.feed.FeedCursor;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -78,6 +79,7 @@ public record ArchivedState(
             SchemaChoice schemas = new SchemaChoice(manifest.schema(), target);
             Position last = new ChangeSelection(archive, target, schemas).readMutations(merger::addMutation);
             checkCluster(archive, target, last);
+            checkSetbacks(archive, target, last);
             Version version = last.cursor().version();
             String digest = HexFormat.of()
                     .formatHex(Checksums.createSha256()
@@ -106,6 +108,17 @@ public record ArchivedState(
             throw new CommandException(
                     "%s is not in this backup: it is from another cluster, or from a period between two restarts that no follower saw. Pass a time, or the cursor of a transaction of this backup"
                             .formatted(point));
+        }
+    }
+
+    private static void checkSetbacks(ChangeArchive archive, RestorePoint point, Position last) throws IOException {
+        if (point instanceof RestorePoint.AtTime(long epochMillis)) {
+            ClockSetback setback = ClockSetback.findSetback(archive.findSetbacks(), epochMillis);
+            if (setback != null) {
+                throw new CommandException(
+                        "%s Pass --until a cursor instead, or omit it for the latest state. The recorded commit times give cursor=%s, and `changes tail --since` of the source cluster names the one of the corrected clocks"
+                                .formatted(setback.describeAmbiguity(epochMillis), last.cursor()));
+            }
         }
     }
 

@@ -8,6 +8,7 @@ import io.stratagraph.model.CommandException;
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.Version;
 import io.stratagraph.model.codec.MalformedDataException;
+import io.stratagraph.protocol.feed.ClockSetback;
 import io.stratagraph.protocol.feed.FeedCursor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -92,13 +93,33 @@ public final class ChangeArchive {
 
     /** Throws if a segment is missing, and reads only the last one. */
     public Position findEnd() throws IOException {
+        Segment last = readLastSegment();
+        return last == null ? start : start.advanceBy(last);
+    }
+
+    /** Returns null if there is no segment, and throws if one is missing. */
+    @Nullable
+    Segment readLastSegment() throws IOException {
         Chain chain = findChain();
         if (chain.gap() != null) {
             throw chain.gap();
         }
-        return chain.ranges().isEmpty()
-                ? start
-                : start.advanceBy(readSegment(chain.ranges().getLast()));
+        return chain.ranges().isEmpty() ? null : readSegment(chain.ranges().getLast());
+    }
+
+    /** Returns the setbacks of the latest intact segment, also after a gap. Damage after a restore's point does not fail it. */
+    List<ClockSetback> findSetbacks() throws IOException {
+        List<Range> ranges = listRanges().stream()
+                .sorted(Comparator.comparing(range -> range.end().version()))
+                .toList();
+        for (Range range : ranges.reversed()) {
+            try {
+                return readSegment(range).setbacks();
+            } catch (CommandException _) {
+                // The previous segment has all setbacks but those of this one.
+            }
+        }
+        return List.of();
     }
 
     /** Returns whether the snapshot or a segment has a cursor of the recovery epoch {@code epoch}, which no other cluster has. */

@@ -2,6 +2,8 @@ package io.stratagraph.client.archive;
 
 import io.stratagraph.client.archive.ChangeArchive.Position;
 import io.stratagraph.model.CommandException;
+import io.stratagraph.model.Timestamps;
+import io.stratagraph.model.Version;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.protocol.feed.FeedCursor;
 import java.io.IOException;
@@ -27,6 +29,9 @@ final class ChangeSelection {
     /** The end of the last segment that was read. */
     private Position end;
 
+    /** Whether the commit history covers the snapshot, and so has dated it. */
+    private boolean isSnapshotRecorded;
+
     ChangeSelection(ChangeArchive archive, RestorePoint point, SchemaChoice schemas) {
         this.archive = archive;
         this.point = point;
@@ -44,9 +49,12 @@ final class ChangeSelection {
                 last = segments.next();
                 List<Segment.Transaction> omitted = readSegment(last, consumer);
                 if (!omitted.isEmpty()) {
+                    checkSnapshotTime(
+                            omitted.getFirst().version(), omitted.getFirst().epochMillis());
                     schemas.addOmittedTransaction(omitted.getFirst());
                     schemas.addObservation(last.schema(), false);
-                    if (point instanceof RestorePoint.AtTime time && !last.hasCommitHistory()) {
+                    if (point instanceof RestorePoint.AtTime time
+                            && !last.hasRecordedTime(omitted.getFirst().version())) {
                         checkLaterTimes(time, omitted, segments);
                     }
                     schemas.addHistory(last.schemaHistory());
@@ -60,6 +68,7 @@ final class ChangeSelection {
                     .formatted(point, Instant.ofEpochMilli(end.epochMillis())));
         }
         if (last != null) {
+            checkSnapshotTime(last.end().version(), last.completeMillis());
             schemas.addHistory(last.schemaHistory());
         }
         return reached;
@@ -82,6 +91,8 @@ final class ChangeSelection {
     /** Returns the transactions from the first one that follows the point. */
     private List<Segment.Transaction> readSegment(Segment segment, IOConsumer<Mutation> consumer) throws IOException {
         Position previousEnd = end;
+        isSnapshotRecorded |=
+                segment.hasRecordedTime(archive.getStart().cursor().version());
         end = archive.getStart().advanceBy(segment);
         List<Segment.Transaction> transactions = segment.transactions();
         for (int index = 0; index < transactions.size(); index++) {
@@ -100,6 +111,28 @@ final class ChangeSelection {
             reached = new Position(cursor, Math.max(reached.epochMillis(), transaction.epochMillis()));
         }
         return List.of();
+    }
+
+    /**
+     * Release 0.4.0 dated a snapshot by one front server, which may have been behind. Timestamps advance with real time, so {@code
+     * laterVersion} at {@code laterMillis} dates it again. Throws if the bare snapshot is the result, and that date follows the point.
+     */
+    private void checkSnapshotTime(Version laterVersion, long laterMillis) {
+        Position start = archive.getStart();
+        long snapshotTimestamp = start.cursor().version().commitTimestamp();
+        long snapshotMillis = laterMillis - Timestamps.toMillis(laterVersion.commitTimestamp() - snapshotTimestamp);
+        if (point instanceof RestorePoint.AtTime time
+                && !isSnapshotRecorded
+                && reached.equals(start)
+                && time.epochMillis() < snapshotMillis - CLOCK_TOLERANCE_MILLIS) {
+            throw new CommandException(
+                    "%s is ambiguous, because the clocks of the front servers differed: the snapshot of this backup has time=%s, but its changes date it at time=%s. Use an earlier backup, or pass --until the snapshot's cursor=%s"
+                            .formatted(
+                                    time,
+                                    Instant.ofEpochMilli(start.epochMillis()),
+                                    Instant.ofEpochMilli(snapshotMillis),
+                                    start.cursor()));
+        }
     }
 
     /** Throws if the transactions after the first omitted one show that its time, or theirs, is from a wrong clock. */

@@ -6,6 +6,7 @@ import io.stratagraph.model.codec.Codec;
 import io.stratagraph.model.codec.typed.Codecs;
 import io.stratagraph.model.graph.Mutation;
 import io.stratagraph.protocol.backup.ArchiveHistory.SchemaChange;
+import io.stratagraph.protocol.feed.ClockSetback;
 import io.stratagraph.protocol.feed.FeedCursor;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -22,6 +23,7 @@ import java.util.zip.GZIPInputStream;
  * @param completeMillis the latest time to which the archive can restore with this segment
  * @param schemaHistory the schema at {@code start} and each change through {@code end}. Empty if the cluster had no commit history; all
  *     times are then those of front servers
+ * @param setbacks those of this and all earlier segments, since one makes earlier times ambiguous
  */
 record Segment(
         String backupDigest,
@@ -30,7 +32,8 @@ record Segment(
         long completeMillis,
         ObservedSchema schema,
         List<Transaction> transactions,
-        List<SchemaChange> schemaHistory) {
+        List<SchemaChange> schemaHistory,
+        List<ClockSetback> setbacks) {
     private static final String FORMAT_NAME = "segment of changes";
     private static final Codec<Format1> FORMAT_1_CODEC = Codecs.forType(Format1.class);
     private static final Codec<Segment> CODEC = Codecs.forType(Segment.class)
@@ -46,7 +49,7 @@ record Segment(
             ObservedSchema schema,
             List<Transaction> transactions) {
         Segment toSegment() {
-            return new Segment(backupDigest, start, end, completeMillis, schema, transactions, List.of());
+            return new Segment(backupDigest, start, end, completeMillis, schema, transactions, List.of(), List.of());
         }
     }
 
@@ -60,11 +63,16 @@ record Segment(
         return !schemaHistory.isEmpty();
     }
 
+    /** The history can begin within the segment. Earlier transactions have the times of front servers. */
+    boolean hasRecordedTime(Version version) {
+        return hasCommitHistory() && schemaHistory.getFirst().timestamp() <= version.commitTimestamp();
+    }
+
     byte[] toBytes() throws IOException {
         ByteArrayOutputStream file = new ByteArrayOutputStream();
         try (OutputStream output = new GzipFileStream(file)) {
             output.write(
-                    hasCommitHistory()
+                    hasCommitHistory() || !setbacks.isEmpty()
                             ? CODEC.toBytes(this)
                             : FORMAT_1_CODEC
                                     .withFormatVersion(FORMAT_NAME, 1)

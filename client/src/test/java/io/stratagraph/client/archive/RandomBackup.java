@@ -100,6 +100,7 @@ final class RandomBackup {
                 new Segment.ObservedSchema(timestamp, 1, Json.toBytes(SCHEMA)),
                 List.of(new Segment.Transaction(
                         new Version(timestamp, 1), timestamp, 1, List.of(new Mutation.CreateVertex(addVertex())))),
+                List.of(),
                 List.of());
     }
 

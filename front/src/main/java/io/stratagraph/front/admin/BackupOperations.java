@@ -18,6 +18,7 @@ import io.stratagraph.protocol.cluster.ClusterView;
 import io.stratagraph.protocol.cluster.NodeInfo;
 import io.stratagraph.protocol.cluster.NodeRole;
 import io.stratagraph.protocol.expiry.MajorityClock;
+import io.stratagraph.protocol.feed.ClockSetback;
 import io.stratagraph.protocol.feed.CommitHistory;
 import io.stratagraph.protocol.feed.FeedCursor;
 import io.stratagraph.protocol.feed.FeedMerger;
@@ -149,10 +150,18 @@ public final class BackupOperations {
         return view.getTimestamp()
                 .thenCompose(presentTimestamp -> new FeedMerger(view)
                         .fetchHistory(firstTimestamp, lastTimestamp, true)
-                        .thenApply(history -> ArchiveHistory.BODY_CODEC.toBytes(
-                                history.hasTime(lastTimestamp)
-                                        ? convertHistory(history, presentTimestamp)
-                                        : ArchiveHistory.EMPTY)));
+                        .thenCompose(history -> history.hasTime(lastTimestamp)
+                                ? fetchSetbacks(history, lastTimestamp)
+                                        .thenApply(setbacks -> convertHistory(history, presentTimestamp, setbacks))
+                                : CompletableFuture.completedFuture(ArchiveHistory.EMPTY)))
+                .thenApply(ArchiveHistory.BODY_CODEC::toBytes);
+    }
+
+    /** The opposite step of one within {@code range} may be anywhere in the history. */
+    private CompletableFuture<List<ClockSetback>> fetchSetbacks(CommitHistory range, long lastTimestamp) {
+        return ClockSetback.hasClockStep(range)
+                ? new FeedMerger(view).fetchHistory(0, lastTimestamp, false).thenApply(ClockSetback::listSetbacks)
+                : CompletableFuture.completedFuture(List.of());
     }
 
     /** An index that {@code schema} has as ready was checked against the data before that schema was stored. */
@@ -160,7 +169,8 @@ public final class BackupOperations {
         return Json.toBytes(getReadySchema(schema, IndexDefinition.DROPPING).withFeed(null));
     }
 
-    private static ArchiveHistory convertHistory(CommitHistory history, long presentTimestamp) {
+    private static ArchiveHistory convertHistory(
+            CommitHistory history, long presentTimestamp, List<ClockSetback> setbacks) {
         return new ArchiveHistory(
                 new CommitHistory(history.anchors(), List.of()),
                 history.schemas().stream()
@@ -170,7 +180,8 @@ public final class BackupOperations {
                                 encodeArchivedSchema(entry.schema()),
                                 entry.followsPrevious()))
                         .toList(),
-                presentTimestamp);
+                presentTimestamp,
+                setbacks);
     }
 
     private CompletableFuture<byte[]> readPage(PageRequest request) {

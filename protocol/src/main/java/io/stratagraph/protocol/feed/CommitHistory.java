@@ -21,11 +21,18 @@ public record CommitHistory(List<TimeAnchor> anchors, List<SchemaEntry> schemas)
      * @param leadMicros how far timestamps were ahead of the metadata leader's clock. They advance at three quarters of its rate until
      *     they have lost that lead
      * @param minEpochMicros the time of the previous timestamp, at which time stands still if the clocks were set back
+     * @param isClockAdjusted whether the leader that logged the previous anchor has adjusted its clock since
      */
-    public record TimeAnchor(long timestamp, long epochMicros, long leadMicros, long minEpochMicros) {
+    public record TimeAnchor(
+            long timestamp, long epochMicros, long leadMicros, long minEpochMicros, boolean isClockAdjusted) {
         public long computeEpochMicros(long laterTimestamp) {
+            return Math.max(minEpochMicros, computeClockMicros(laterTimestamp));
+        }
+
+        /** Returns what the clocks showed at {@code laterTimestamp}, which may be below {@code minEpochMicros}. */
+        long computeClockMicros(long laterTimestamp) {
             long distanceMicros = (laterTimestamp >> Timestamps.COMMIT_BITS) - (timestamp >> Timestamps.COMMIT_BITS);
-            return Math.max(minEpochMicros, epochMicros + distanceMicros + Math.min(distanceMicros / 3, leadMicros));
+            return epochMicros + distanceMicros + Math.min(distanceMicros / 3, leadMicros);
         }
 
         private long getStartMicros() {

@@ -72,7 +72,7 @@ public final class FeedMerger {
 
     /**
      * Returns a cursor after which all transactions from {@code epochMillis} on follow. For a time that the {@link CommitHistory} lacks,
-     * it is up to a few minutes earlier, by the marks of the logs.
+     * it is up to a few minutes earlier, by the marks of the logs. Refuses a time of a {@link ClockSetback}.
      */
     public CompletableFuture<FeedCursor> findCursorBefore(long epochMillis, long deadlineNanos) {
         return fetchBounds(epochMillis, true, deadlineNanos)
@@ -84,6 +84,16 @@ public final class FeedMerger {
     private static Version findVersionBefore(long epochMillis, Round<BoundsResponse> round, CommitHistory history) {
         Version start = findHighest(round.responses, BoundsResponse::start);
         Version limit = round.current.version();
+        ClockSetback setback = ClockSetback.findSetback(ClockSetback.listSetbacks(history), epochMillis);
+        if (setback != null) {
+            Version corrected =
+                    Version.getLastAt(setback.findLastTimestampBefore(history, epochMillis, limit.commitTimestamp()));
+            throw StratagraphException.invalidRequest(
+                    "%s Pass a cursor instead. If the clocks were ahead before that step, the time is at cursor=%s"
+                            .formatted(
+                                    setback.describeAmbiguity(epochMillis),
+                                    new FeedCursor(round.current.epoch(), corrected)));
+        }
         if (!history.anchors().isEmpty()) {
             limit = Version.getLastAt(history.findLastTimestampBefore(epochMillis, limit.commitTimestamp()));
             boolean isRecorded = history.hasTime(limit.commitTimestamp());

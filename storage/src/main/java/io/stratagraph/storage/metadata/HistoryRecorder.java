@@ -38,6 +38,7 @@ final class HistoryRecorder {
     private long lastTimestamp;
 
     private long loggedOffsetMicros;
+    private boolean hasLoggedOffset;
     private boolean isLoggingSamples;
     private boolean isLoggingSchema;
     private boolean isClosed;
@@ -68,7 +69,8 @@ final class HistoryRecorder {
         }
         long nowMicros = TimeUnit.NANOSECONDS.toMicros(nowNanos);
         if (RecordedHistory.isRequired(mapSupplier.get()) && needsAnchor(timestamp, nowMicros)) {
-            lastSample = new TimeAnchor(timestamp, nowMicros, TimeUnit.NANOSECONDS.toMicros(leadNanos), Long.MIN_VALUE);
+            lastSample = new TimeAnchor(
+                    timestamp, nowMicros, TimeUnit.NANOSECONDS.toMicros(leadNanos), Long.MIN_VALUE, false);
             unloggedSamples.add(new Sample(lastSample, lastTimestamp));
             if (!isLoggingSamples) {
                 logSamples();
@@ -118,12 +120,15 @@ final class HistoryRecorder {
                 // The previous leader may have had a higher offset within the same bounds.
                 clock.proposeOffset(minMicros - sampleMicros);
             }
+            boolean isClockAdjusted = hasLoggedOffset && loggedOffsetMicros != clock.getOffsetMicros();
+            hasLoggedOffset = true;
             loggedOffsetMicros = clock.getOffsetMicros();
             previous = new TimeAnchor(
                     sample.anchor.timestamp(),
                     sampleMicros + loggedOffsetMicros,
                     sample.anchor.leadMicros(),
-                    minMicros);
+                    minMicros,
+                    isClockAdjusted);
             anchors.add(previous);
         }
         unloggedSamples.clear();

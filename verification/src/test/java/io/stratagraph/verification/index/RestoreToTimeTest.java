@@ -2,10 +2,12 @@ package io.stratagraph.verification.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.stratagraph.client.archive.ArchivedState;
 import io.stratagraph.client.archive.RestorePoint;
 import io.stratagraph.front.admin.ClusterOperations;
+import io.stratagraph.model.CommandException;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.SlotTable;
@@ -30,11 +32,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Mixes writes, schema changes, splits, failovers, wrong clocks and gaps of the follower, and then restores and seeks each time between them. */
 class RestoreToTimeTest {
@@ -58,6 +63,7 @@ class RestoreToTimeTest {
     private Random random;
     private SchemaSpec schema = EMPTY_SCHEMA;
     private int writeCount;
+    private int initialClockErrorSeconds;
 
     RestoreToTimeTest(@TempDir Path directory) {
         this.directory = directory;
@@ -137,6 +143,172 @@ class RestoreToTimeTest {
     }
 
     @Test
+    void refusesTheTimeOfAFastWriteInASegmentThatSpansTheFinalization() throws Exception {
+        startCluster(1, PREVIOUS_RELEASE);
+        archive.createBackup(fronts.getFirst());
+        fronts.getLast().node.setWallClockError(Duration.ofMinutes(10));
+        writeValue(fronts.getLast());
+        writeValue(fronts.getFirst());
+        cluster.runForSeconds(10);
+        recordState();
+        cluster.featureVersions = FeatureVersion.SUPPORTED;
+        fronts.forEach(front -> front.node.kill());
+        cluster.storageNodes.forEach(node -> restartNode(node, cluster::startStorageNode));
+        cluster.indexNodes.forEach(node -> restartNode(node, cluster::startIndexNode));
+        Front upgraded = cluster.addFront(false);
+        upgraded.run(() -> ClusterOperations.finalizeUpgrade(upgraded.view));
+        cluster.runForSeconds(2);
+        writeValue(upgraded);
+        cluster.runForSeconds(2);
+        archive.followUntilCurrent(upgraded);
+
+        assertThatThrownBy(() -> assertRestores(states.getFirst())).hasMessageContaining("is ambiguous");
+    }
+
+    /** The clocks are wrong for 120 s. The follower of the step is not that of the last segment. */
+    @ParameterizedTest
+    @ValueSource(ints = {-60, 2, 60, 3600})
+    void refusesTheTimesThatASetbackOfAllClocksMakesAmbiguous(int errorSeconds) throws Exception {
+        startCluster(1, FeatureVersion.SUPPORTED);
+        archive.createBackup(chooseFront());
+        writeForSeconds(errorSeconds < 0 ? 120 : 40);
+        setAllStorageClocks(errorSeconds);
+        writeForSeconds(120);
+        setAllStorageClocks(0);
+        writeForSeconds(120);
+
+        int refusalCount = 0;
+        for (State state : states) {
+            RestorePoint point = new RestorePoint.AtTime(state.epochMillis);
+            String query = "since=" + Instant.ofEpochMilli(state.epochMillis);
+            Throwable refusal = catchThrowable(() -> archive.buildState(point, new ArrayList<>()));
+            if (refusal == null) {
+                assertRestores(point, state);
+                assertThat(archive.readLines(chooseFront(), query)).hasSize(writeCount - state.writeCount);
+                continue;
+            }
+            refusalCount++;
+            assertThat(refusal).hasMessageContainingAll("were set back", "--until a cursor");
+            String message = catchThrowable(() -> archive.readLines(chooseFront(), query))
+                    .getMessage();
+            assertThat(message).contains("were set back");
+            if (errorSeconds > 0) {
+                assertRestores(RestorePoint.parse(message.substring(message.lastIndexOf('=') + 1)), state);
+            }
+        }
+        assertThat(refusalCount).isBetween(6, errorSeconds == 3600 ? 12 : 9);
+    }
+
+    @Test
+    void refusesEveryEarlierTimeIfTheClocksWereAheadFromTheStart() throws Exception {
+        startClusterWithClockError(30);
+        writeForSeconds(100);
+        setAllStorageClocks(0);
+        writeForSeconds(60);
+
+        assertThatThrownBy(() -> assertRestores(states.get(2))).hasMessageContaining("were set back");
+        assertRestores(states.getLast());
+    }
+
+    @Test
+    @ExpectedToFail("The archive cannot tell a forward step of the clocks from an outage")
+    void restoresExactlyOrRefusesIfTheClocksWereBehindFromTheStart() throws Exception {
+        startClusterWithClockError(-30);
+        writeForSeconds(100);
+        setAllStorageClocks(0);
+        writeForSeconds(20);
+
+        assertRestoresOrRefuses(states.get(1));
+    }
+
+    @Test
+    @ExpectedToFail("Nothing shows that a majority of the clocks is wrong until they are corrected")
+    void restoresExactlyOrRefusesWhileAllClocksAreAhead() throws Exception {
+        startClusterWithClockError(30);
+        writeForSeconds(100);
+
+        assertRestoresOrRefuses(states.getLast());
+    }
+
+    @Test
+    void refusesATimeBeforeASnapshotThatASlowClockHasDated() throws Exception {
+        startCluster(1, PREVIOUS_RELEASE);
+        cluster.runForSeconds(30);
+        archive.createBackup(chooseFront(), Duration.ofSeconds(-20));
+        recordState();
+        writeForSeconds(20);
+
+        RestorePoint point = new RestorePoint.AtTime(states.getFirst().epochMillis - 10_000);
+        assertThatThrownBy(() -> archive.buildState(point, new ArrayList<>()))
+                .hasMessageContaining("Use an earlier backup");
+        assertRestores(states.getFirst());
+    }
+
+    @Test
+    void seeksAWriteOfAFrontServerThatIsAMinuteAheadBeforeFinalization() throws Exception {
+        assertSeeksWriteOfFastFrontServer(Duration.ofSeconds(60));
+    }
+
+    @Test
+    @ExpectedToFail("Without a commit history, a seek reads only the last 2 minutes before its time")
+    void seeksAWriteOfAFrontServerThatIsTenMinutesAheadBeforeFinalization() throws Exception {
+        assertSeeksWriteOfFastFrontServer(Duration.ofMinutes(10));
+    }
+
+    /** The position of such a write precedes its time as that of a slow write does. The short retention gives frequent marks. */
+    private void assertSeeksWriteOfFastFrontServer(Duration clockError) throws IOException {
+        startCluster(1, PREVIOUS_RELEASE);
+        chooseFront().applySchema(EMPTY_SCHEMA.withFeed(new FeedConfig(120)));
+        fronts.getLast().node.setWallClockError(clockError);
+        writeValue(fronts.getLast());
+        cluster.runForSeconds(40);
+
+        List<SimulatedArchive.Line> lines = archive.readLines(fronts.getFirst(), "cursor=earliest");
+        assertThat(archive.readLines(
+                        fronts.getFirst(), "since=" + lines.getFirst().time()))
+                .isEqualTo(lines);
+    }
+
+    private void startClusterWithClockError(int errorSeconds) throws IOException {
+        initialClockErrorSeconds = errorSeconds;
+        startCluster(1, FeatureVersion.SUPPORTED);
+        archive.createBackup(chooseFront());
+    }
+
+    private void setAllStorageClocks(int errorSeconds) {
+        cluster.storageNodes.forEach(node -> node.setWallClockError(Duration.ofSeconds(errorSeconds)));
+        cluster.runForSeconds(2);
+    }
+
+    /** Adds a vertex, records the state and runs a new follower every 20 s. */
+    private void writeForSeconds(int seconds) throws Exception {
+        for (int elapsedSeconds = 0; elapsedSeconds < seconds; elapsedSeconds += 20) {
+            writeSlowly(0);
+            recordState();
+            cluster.runForSeconds(20);
+            archive.followUntilCurrent(chooseFront());
+        }
+    }
+
+    private void assertRestoresOrRefuses(State state) throws Exception {
+        try {
+            assertRestores(state);
+        } catch (CommandException e) {
+            assertThat(e).hasMessageContaining("is ambiguous");
+        }
+    }
+
+    private void assertRestores(State state) throws Exception {
+        assertRestores(new RestorePoint.AtTime(state.epochMillis), state);
+    }
+
+    private void assertRestores(RestorePoint point, State state) throws Exception {
+        assertThat(SimulatedArchive.readValues(archive.buildState(point, new ArrayList<>())))
+                .as("%s", state)
+                .isEqualTo(state.values);
+    }
+
+    @Test
     void restoresACursorOnlyOfItsOwnCluster() throws Exception {
         startCluster(1, FeatureVersion.SUPPORTED);
         archive.createBackup(chooseFront());
@@ -184,6 +356,7 @@ class RestoreToTimeTest {
         fronts.add(cluster.addFront(false));
         fronts.getFirst().addVertices(vertexCount, id -> id);
         archive = new SimulatedArchive(directory);
+        cluster.storageNodes.forEach(node -> node.setWallClockError(Duration.ofSeconds(initialClockErrorSeconds)));
         chooseFront().applySchema(EMPTY_SCHEMA.withFeed(FEED));
         cluster.runForSeconds(2);
     }
@@ -277,10 +450,13 @@ class RestoreToTimeTest {
     }
 
     private void restartStorageNode() {
-        SimulatedNode node = chooseStorageNode();
+        restartNode(chooseStorageNode(), cluster::startStorageNode);
+    }
+
+    private void restartNode(SimulatedNode node, Consumer<SimulatedNode> starter) {
         node.kill();
         cluster.runForSeconds(3);
-        cluster.startStorageNode(node);
+        starter.accept(node);
         cluster.waitUntilReady();
         cluster.runForSeconds(3);
     }

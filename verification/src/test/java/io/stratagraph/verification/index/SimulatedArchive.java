@@ -48,6 +48,11 @@ final class SimulatedArchive {
     }
 
     void createBackup(Front front) throws IOException {
+        createBackup(front, Duration.ZERO);
+    }
+
+    /** Dates the snapshot as release 0.4.0 did on a front server with {@code clockError}. */
+    void createBackup(Front front, Duration clockError) throws IOException {
         BackupMethods.Session session = front.beginBackup();
         Files.write(
                 Files.createDirectory(directory.resolve("backup")).resolve("SHA256SUMS"),
@@ -64,7 +69,8 @@ final class SimulatedArchive {
                         writeJsonFile(
                                 "feed.json",
                                 new FeedStart(
-                                        Objects.requireNonNull(session.cursor()).toString(), session.epochMillis()))));
+                                        Objects.requireNonNull(session.cursor()).toString(),
+                                        session.epochMillis() + clockError.toMillis()))));
     }
 
     /** Returns the file's line of {@code SHA256SUMS}. */

@@ -25,8 +25,11 @@ public final class FeedService {
     /** Bounds the time for which the response to one pull occupies the loop. */
     private static final int MAX_PULL_BYTES = 1 << 20;
 
-    /** Allows for the difference between the clocks of front servers and storage nodes. */
-    private static final long CLOCK_TOLERANCE_MILLIS = TimeUnit.SECONDS.toMillis(5);
+    /**
+     * How far a front server's time of a commit may follow its position. A write can sort at the start of its attempt, which lasts up to
+     * a minute; the rest allows for a clock that is ahead. The reader skips the earlier transactions.
+     */
+    private static final long SEEK_MARGIN_MILLIS = TimeUnit.MINUTES.toMillis(2);
 
     private static final long POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -75,7 +78,7 @@ public final class FeedService {
             boolean reachesTime =
                     marks.getFirst().epochMillis() <= request.epochMillis() || start.commitTimestamp() == 0;
             Version beforeTime = marks.stream()
-                    .takeWhile(mark -> mark.epochMillis() + CLOCK_TOLERANCE_MILLIS <= request.epochMillis())
+                    .takeWhile(mark -> mark.epochMillis() + SEEK_MARGIN_MILLIS <= request.epochMillis())
                     .map(Mark::highest)
                     .reduce(start, Version::max);
             return new BoundsResponse(start, reachesTime ? beforeTime : null, maxRetentionSeconds, null);
