@@ -90,6 +90,11 @@ public enum FeatureVersion {
         return includes(EXACT_RECOVERY);
     }
 
+    /** Returns whether a share in the change feed counts the shares of its transaction, and a recovery may read the feed logs. */
+    public boolean hasShareCounts() {
+        return includes(EXACT_RECOVERY);
+    }
+
     /** Returns whether an audit may compare the counts per label of every replica with its elements, and have them derived again. */
     public boolean hasLabelAudit() {
         return includes(EXACT_RECOVERY);

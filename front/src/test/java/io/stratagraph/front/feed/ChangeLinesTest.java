@@ -144,7 +144,7 @@ class ChangeLinesTest {
                 1,
                 List.of(
                         PrepareRecord.MUTATIONS_CODEC.toBytes(mutations),
-                        new CommitOrigin("ops", epochMillis, Map.of(VERTEX, "card")).encodeForShare(mutations)));
+                        new CommitOrigin("ops", epochMillis, Map.of(VERTEX, "card")).encodeForShare(mutations, 1)));
         return new FeedMerger.Transaction(version, List.of(record));
     }
 }

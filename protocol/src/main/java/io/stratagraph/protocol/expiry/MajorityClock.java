@@ -58,7 +58,8 @@ public final class MajorityClock {
                         -selectMajorityTime(reports.stream()
                                 .map(report ->
                                         report.upperOffsetMicros == NO_REPORT ? NO_REPORT : -report.upperOffsetMicros)
-                                .toList()), reports.stream().anyMatch(Bounds::hasSilentNode)));
+                                .toList()),
+                        reports.stream().anyMatch(Bounds::hasSilentNode)));
     }
 
     /** The node has read its clock between {@code startNanos} and {@code endNanos}, and has truncated it to {@code epochMillis}. */
@@ -67,7 +68,8 @@ public final class MajorityClock {
                 ? new Bounds(NO_REPORT, NO_REPORT, true)
                 : new Bounds(
                         TimeUnit.MILLISECONDS.toMicros(epochMillis) - TimeUnit.NANOSECONDS.toMicros(endNanos),
-                        TimeUnit.MILLISECONDS.toMicros(epochMillis + 1) - TimeUnit.NANOSECONDS.toMicros(startNanos), false);
+                        TimeUnit.MILLISECONDS.toMicros(epochMillis + 1) - TimeUnit.NANOSECONDS.toMicros(startNanos),
+                        false);
     }
 
     private static Stream<NodeInfo> listNodes(ClusterMap map) {

@@ -177,7 +177,15 @@ public final class FeedMerger {
                 .map(PullResponse::resolved)
                 .min(Comparator.naturalOrder())
                 .orElseThrow();
-        List<FeedRecord> records = round.responses.stream()
+        return new Page(
+                groupRecords(round.responses, resolved),
+                new FeedCursor(round.current.epoch(), Version.max(cursor.version(), resolved)),
+                round.current);
+    }
+
+    /** Returns the transactions of {@code responses} through {@code resolved}, in version order. */
+    static List<Transaction> groupRecords(List<PullResponse> responses, Version resolved) {
+        List<FeedRecord> records = responses.stream()
                 .flatMap(response -> response.records().stream())
                 .filter(record -> record.version().compareTo(resolved) <= 0)
                 .sorted(Comparator.comparing(FeedRecord::version))
@@ -189,10 +197,7 @@ public final class FeedMerger {
             }
             transactions.getLast().records.add(record);
         }
-        return new Page(
-                transactions,
-                new FeedCursor(round.current.epoch(), Version.max(cursor.version(), resolved)),
-                round.current);
+        return transactions;
     }
 
     private static Version findHighest(List<BoundsResponse> responses, Function<BoundsResponse, Version> field) {

@@ -26,7 +26,19 @@ public final class FeedMethods {
                     160, "feed.getHistory", HistoryRequest.class, CommitHistory.class)
             .withWorkClass(WorkClass.COMMIT);
 
+    /** Like {@link #PULL}, for a partition that a recovery repairs. It needs no lease, since no client writes. From feature version 5. */
+    public static final RpcMethod<RepairPullRequest, RepairPullResponse> PULL_FOR_REPAIR = RpcMethod.of(
+                    140, "feed.pullForRepair", RepairPullRequest.class, RepairPullResponse.class)
+            .withWorkClass(WorkClass.BACKGROUND)
+            .withPartition(RepairPullRequest::partition);
+
     private FeedMethods() {}
+
+    /** Asks for the records after both {@code cursor} and the start of the log, through {@code last}. */
+    public record RepairPullRequest(int partition, FeedCursor cursor, Version last, int maxByteCount) {}
+
+    /** The log may lack records through {@code start}. */
+    public record RepairPullResponse(Version start, PullResponse page) {}
 
     /** Asks for the history of a range of timestamps, whose last one must have been issued. */
     public record HistoryRequest(long firstTimestamp, long lastTimestamp, boolean includesSchemas) {}

@@ -18,13 +18,14 @@ public record FeedRecord(Version version, long schemaVersion, List<byte[]> fragm
     /** About the heap that a record takes beside its fragments. */
     public static final int OVERHEAD_BYTES = 96;
 
-    /** A decoded record. {@code origin} is null if the transaction's schema had no feed. */
-    public record Share(List<Mutation> mutations, @Nullable CommitOrigin origin) {}
+    /** A decoded record. {@code origin} is null if the transaction's schema had no feed. {@code shareCount} is how many partitions got mutations, and 1 if that is not recorded. */
+    public record Share(List<Mutation> mutations, @Nullable CommitOrigin origin, int shareCount) {}
 
     public Share decodeShare() {
         ByteReader reader = new ByteReader(joinFragments());
         List<Mutation> mutations = PrepareRecord.MUTATIONS_CODEC.decode(reader);
-        return new Share(mutations, reader.hasRemaining() ? CommitOrigin.decodeForShare(reader, mutations) : null);
+        CommitOrigin origin = reader.hasRemaining() ? CommitOrigin.decodeForShare(reader, mutations) : null;
+        return new Share(mutations, origin, reader.hasRemaining() ? reader.readVarInt() : 1);
     }
 
     public int getEncodedByteCount() {

@@ -178,7 +178,8 @@ public final class CommitCoordinator {
         }
         Map<Integer, ShareEncoder.EncodedShare> encodedShares = new TreeMap<>();
         try {
-            ShareEncoder encoder = new ShareEncoder(request, memoryPool.getMaxBytes());
+            ShareEncoder encoder =
+                    new ShareEncoder(request, countRecordedShares(request, shares), memoryPool.getMaxBytes());
             shares.forEach((partition, share) ->
                     encodedShares.put(partition, encoder.encodeShare(partition, share.mutations, share.conditions)));
         } catch (StratagraphException e) {
@@ -191,6 +192,15 @@ public final class CommitCoordinator {
                 witness,
                 Math.max(request.startTimestamp(), view.getLatestTimestamp()),
                 nowNanos);
+    }
+
+    /** Returns how many feed logs get a share, or 0 if the shares do not record that. */
+    private int countRecordedShares(CommitRequest request, Map<Integer, Share> shares) {
+        return request.origin() != null && view.getMap().featureVersion().hasShareCounts()
+                ? (int) shares.values().stream()
+                        .filter(share -> !share.mutations.isEmpty())
+                        .count()
+                : 0;
     }
 
     private CompletableFuture<CommitResult> startAttempt(

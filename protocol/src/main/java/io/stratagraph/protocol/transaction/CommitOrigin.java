@@ -20,8 +20,11 @@ import java.util.Set;
  * @param labels has each vertex that a mutation {@linkplain Mutation#findRewrittenVertex rewrites}
  */
 public record CommitOrigin(String userName, long epochMillis, Map<ElementId, String> labels) {
-    /** Encodes the part for the share with {@code mutations}, whose order identifies the labels. */
-    public byte[] encodeForShare(List<Mutation> mutations) {
+    /**
+     * Encodes the part for the share with {@code mutations}, whose order identifies the labels. It ends with {@code shareCount}, the number
+     * of partitions with mutations, if that exceeds 1.
+     */
+    public byte[] encodeForShare(List<Mutation> mutations, int shareCount) {
         ByteWriter writer = new ByteWriter();
         writer.writeString(userName);
         writer.writeSignedVarLong(epochMillis);
@@ -32,10 +35,13 @@ public record CommitOrigin(String userName, long epochMillis, Map<ElementId, Str
                 writer.writeString(Objects.requireNonNull(labels.get(vertex)));
             }
         }
+        if (shareCount > 1) {
+            writer.writeVarInt(shareCount);
+        }
         return writer.toByteArray();
     }
 
-    /** Reads the result of {@link #encodeForShare}. */
+    /** Reads the result of {@link #encodeForShare} up to the share count. */
     public static CommitOrigin decodeForShare(ByteReader reader, List<Mutation> mutations) {
         CommitOrigin origin = new CommitOrigin(reader.readName(), reader.readSignedVarLong(), new HashMap<>());
         for (Mutation mutation : mutations) {

@@ -28,10 +28,12 @@ final class ShareEncoder {
     private final long maxBytes;
     private final byte[] encodedSearches;
     private final @Nullable CommitOrigin origin;
+    private final int shareCount;
     private long byteCount;
 
     /** A share exists three times while it is sent, so all of them may take a third of {@code memoryBytes}. */
-    ShareEncoder(CommitRequest request, long memoryBytes) {
+    ShareEncoder(CommitRequest request, int shareCount, long memoryBytes) {
+        this.shareCount = shareCount;
         this.maxBytes = request.mutations().size() <= PrepareRecord.MAX_ELEMENT_MUTATION_COUNT
                         && request.conditions().size() <= MAX_ELEMENT_CONDITION_COUNT
                 ? Long.MAX_VALUE
@@ -47,7 +49,9 @@ final class ShareEncoder {
                 encodeList(
                         mutations,
                         MUTATION_CODEC,
-                        origin == null || mutations.isEmpty() ? new byte[0] : origin.encodeForShare(mutations)),
+                        origin == null || mutations.isEmpty()
+                                ? new byte[0]
+                                : origin.encodeForShare(mutations, shareCount)),
                 encodeList(conditions, CONDITION_CODEC, encodedSearches));
         String violation = PrepareRecord.findSizeViolation(
                 (long) share.mutations.length + share.conditions.length, mutations.size());

@@ -2,6 +2,8 @@ package io.stratagraph.storage.metadata;
 
 import io.stratagraph.model.SlotTable;
 import io.stratagraph.model.StratagraphException;
+import io.stratagraph.model.Timestamps;
+import io.stratagraph.model.Version;
 import io.stratagraph.protocol.audit.GraphAudit;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterView;
@@ -12,6 +14,8 @@ import io.stratagraph.protocol.cluster.RecoveryMethods;
 import io.stratagraph.protocol.cluster.RecoveryMethods.Report;
 import io.stratagraph.protocol.cluster.RecoveryMethods.Status;
 import io.stratagraph.protocol.cluster.RecoveryMethods.Step;
+import io.stratagraph.protocol.feed.FeedCursor;
+import io.stratagraph.protocol.feed.PartialTransactionScan;
 import io.stratagraph.runtime.Cancellable;
 import io.stratagraph.runtime.EventLoop;
 import io.stratagraph.runtime.Futures;
@@ -19,6 +23,7 @@ import io.stratagraph.runtime.NodeRuntime;
 import io.stratagraph.storage.placement.SplitRules;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +64,9 @@ final class RecoveryCoordinator {
     private static final long STEP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final long POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** How far a lost commit may precede the highest one that its partition has kept. */
+    private static final long COMMIT_DISORDER = Timestamps.fromMillis(10_000);
 
     /** From this many failures in a row, the status names the last one and attempts are further apart. */
     private static final int PERSISTENT_FAILURE_COUNT = 5;
@@ -298,6 +306,7 @@ final class RecoveryCoordinator {
                 .apply(RecoveryRules::dropBuildingUniqueIndexes)
                 .thenCompose(_ -> setPhase(epoch, Recovery.Phase.REPAIRING))
                 .thenCompose(_ -> advancePartitions(epoch, Status.REPAIRING, timestamp))
+                .thenCompose(_ -> logPartialTransactions(epoch, timestamp, survey.reports(), damagedPartitions))
                 // A retired partition may have lost the end of its logs, which its readers could not notice.
                 .thenCompose(_ -> mapUpdater.apply(map -> SplitRules.deletePartitions(map, SlotTable.State.RETIRED)))
                 .thenRun(lossConsent::endCheck)
@@ -306,6 +315,31 @@ final class RecoveryCoordinator {
                 .thenAccept(report ->
                         LOG.warn("Reconciled claims and edge halves: differenceCounts={}", report.differenceCounts()))
                 .thenCompose(_ -> dropMismatchedIndexes(damagedPartitions));
+    }
+
+    /** Only the feed logs can name them. The recovery continues if the scan fails. */
+    private CompletableFuture<?> logPartialTransactions(
+            long epoch, long timestamp, Map<Integer, Report> reports, List<Integer> damagedPartitions) {
+        ClusterMap map = mapSupplier.get();
+        if (map.schema().feed() == null || !map.featureVersion().hasShareCounts()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        long keptTimestamp = damagedPartitions.stream()
+                .mapToLong(partition ->
+                        Objects.requireNonNull(reports.get(partition)).getTimestampBeforeRepair(reports.size()))
+                .reduce(timestamp, Math::min);
+        FeedCursor start = new FeedCursor(epoch, Version.getLastAt(Math.max(0, keptTimestamp - COMMIT_DISORDER)));
+        return PartialTransactionScan.describeTransactions(loop, view, start, Version.getLastAt(timestamp), LOG::warn)
+                .handle((isComplete, error) -> {
+                    if (error != null || !isComplete) {
+                        LOG.warn(
+                                "The list of the transactions that are applied in part may be incomplete: {}",
+                                error == null
+                                        ? "a feed log begins later, or the scan has timed out"
+                                        : Futures.unwrap(error).toString());
+                    }
+                    return true;
+                });
     }
 
     /** An index needs every value to fit, and only the operator can correct one. {@code schema apply} then names them all. */

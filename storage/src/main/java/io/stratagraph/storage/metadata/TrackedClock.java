@@ -50,7 +50,8 @@ final class TrackedClock {
 
     /** Beside a silent node, either of two distant bounds may be from the wrong clock. */
     private static boolean isConclusive(MajorityClock.Bounds bounds) {
-        return !bounds.hasSilentNode() || bounds.upperOffsetMicros() - bounds.lowerOffsetMicros() <= MAX_FIRST_WIDTH_MICROS;
+        return !bounds.hasSilentNode()
+                || bounds.upperOffsetMicros() - bounds.lowerOffsetMicros() <= MAX_FIRST_WIDTH_MICROS;
     }
 
     /** Returns false until all nodes have reported, or a majority that agrees. */

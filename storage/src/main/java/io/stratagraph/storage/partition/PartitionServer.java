@@ -2,6 +2,7 @@ package io.stratagraph.storage.partition;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.stratagraph.model.Version;
 import io.stratagraph.protocol.audit.GraphAuditMethods;
 import io.stratagraph.protocol.cluster.PartitionRouter.Redirect;
 import io.stratagraph.protocol.cluster.RecoveryMethods;
@@ -87,15 +88,25 @@ final class PartitionServer {
         rpc.register(
                 FeedMethods.PULL,
                 (peer, request) -> callFeed(
-                        request.read(),
+                        request.read().partition(),
+                        request.read().epoch(),
                         feed -> feed.pull(request, peer.getContext()),
                         FeedMethods.PullResponse::ofRedirect));
         rpc.register(
                 FeedMethods.GET_BOUNDS,
                 (peer, request) -> callFeed(
-                        request.read(),
+                        request.read().partition(),
+                        request.read().epoch(),
                         feed -> feed.getBounds(request, peer.getContext()),
                         FeedMethods.BoundsResponse::ofRedirect));
+        rpc.register(
+                FeedMethods.PULL_FOR_REPAIR,
+                (peer, request) -> callFeed(
+                        request.partition(),
+                        request.cursor().epoch(),
+                        feed -> feed.pullForRepair(request, peer.getContext()),
+                        leaderHint -> new FeedMethods.RepairPullResponse(
+                                Version.ZERO, FeedMethods.PullResponse.ofRedirect(leaderHint))));
         new PostingScanServer(host, scans).registerHandlers(rpc);
     }
 
@@ -141,12 +152,13 @@ final class PartitionServer {
     }
 
     private <R> CompletableFuture<R> callFeed(
-            FeedMethods.Read read,
+            int partition,
+            long epoch,
             Function<FeedService, CompletableFuture<R>> call,
             Function<@Nullable String, R> redirectFactory) {
-        PartitionLeader leader = host.findServingLeader(read.partition(), read.epoch());
+        PartitionLeader leader = host.findServingLeader(partition, epoch);
         return leader == null
-                ? completedFuture(redirectFactory.apply(host.getLeaderHint(read.partition())))
+                ? completedFuture(redirectFactory.apply(host.getLeaderHint(partition)))
                 : call.apply(leader.feed);
     }
 

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A follower returns to a snapshot of its machine, and elects a leader with a replica that lacks a write which a cache has seen. */
 class LostWriteCacheTest {
@@ -35,6 +36,16 @@ class LostWriteCacheTest {
 
     @Test
     void cacheKeepsNoValueThatANewLeaderHasLost() {
+        assertCacheForgetsLostWrite(Duration.ofSeconds(2));
+    }
+
+    @Test
+    @ExpectedToFail("The lost entries extend no lease, so the new leader lets the cache resume")
+    void cacheKeepsNoValueOfALossOfUnderASecond() {
+        assertCacheForgetsLostWrite(Duration.ZERO);
+    }
+
+    private void assertCacheForgetsLostWrite(Duration isolationPeriod) {
         cluster.waitUntilReady(TIMEOUT);
         write(transaction -> transaction.addVertex(
                 new VertexRecord(VERTEX, "account", Map.of(KEY, List.of(PropertyValue.of(0L)))), false));
@@ -47,7 +58,7 @@ class LostWriteCacheTest {
                 .filter(node -> !node.equals(leader))
                 .toList();
         simulation.getNetwork().isolate(followers.getLast().getMachine());
-        simulation.runFor(Duration.ofSeconds(2));
+        simulation.runFor(isolationPeriod);
         Runnable restoreMachine = followers.getFirst().getMachine().captureMachine();
         write(transaction -> transaction.setProperty(VERTEX, KEY, List.of(PropertyValue.of(1L))));
         assertThat(readRepeatedly()).isEqualTo(1L);

@@ -1,14 +1,20 @@
 package io.stratagraph.verification.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stratagraph.model.FeatureVersion;
 import io.stratagraph.model.VersionRange;
+import io.stratagraph.model.schema.FeedConfig;
+import io.stratagraph.model.schema.SchemaSpec;
 import io.stratagraph.protocol.cluster.ClusterMap;
 import io.stratagraph.protocol.cluster.ClusterShape;
 import io.stratagraph.protocol.cluster.MajorityRecovery;
 import io.stratagraph.protocol.cluster.PartitionPlacement;
+import io.stratagraph.protocol.feed.FeedCursor;
+import io.stratagraph.protocol.feed.FeedMerger;
 import io.stratagraph.simulation.SimulatedNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -65,6 +71,27 @@ class LostLogTailTest {
     }
 
     @Test
+    @ExpectedToFail("A cursor names no term, so a leader cannot tell that it follows lost writes")
+    void refusesAFeedCursorAfterLostWritesThatNoIndexReplicaHasSeen() {
+        startCluster(FeatureVersion.LATEST);
+        front.applySchema(new SchemaSpec(List.of(), List.of()).withFeed(new FeedConfig(3600)));
+        cluster.runForSeconds(2);
+        FeedMerger merger = new FeedMerger(front.view);
+        List<FeedCursor> cursors = new ArrayList<>();
+        loseWritesOf(() -> {
+            front.setAll(LOST_COUNT, "lost");
+            cursors.add(front.run(() -> merger.findCurrentCursor(getDeadlineNanos())));
+        });
+
+        assertThatThrownBy(() -> front.run(() -> merger.readPage(cursors.getFirst(), 1 << 20, getDeadlineNanos())))
+                .hasMessageContaining("is invalid");
+    }
+
+    private long getDeadlineNanos() {
+        return front.getLoop().getNanos() + Duration.ofSeconds(10).toNanos();
+    }
+
+    @Test
     void indexReplicaThatIsAheadRebuildsBeforeTheFinalization() {
         startCluster(FeatureVersion.ONLINE_GROWTH);
         loseWrites(() -> {});
@@ -112,6 +139,14 @@ class LostLogTailTest {
     }
 
     private void loseWrites(Runnable beforeLoss) {
+        loseWritesOf(() -> {
+            front.setAll(LOST_COUNT, "lost");
+            assertThat(front.find("lost")).hasSize(LOST_COUNT);
+            beforeLoss.run();
+        });
+    }
+
+    private void loseWritesOf(Runnable writes) {
         List<SimulatedNode> replicas = new ArrayList<>(cluster.storageNodes);
         SimulatedNode leader = cluster.getLeader(0);
         replicas.remove(leader);
@@ -119,9 +154,7 @@ class LostLogTailTest {
         cluster.simulation.getNetwork().isolate(replicas.getLast());
         Runnable restoreMachine = restored.captureMachine();
         cluster.runForSeconds(2);
-        front.setAll(LOST_COUNT, "lost");
-        assertThat(front.find("lost")).hasSize(LOST_COUNT);
-        beforeLoss.run();
+        writes.run();
 
         leader.crash();
         leader.wipeDisk();

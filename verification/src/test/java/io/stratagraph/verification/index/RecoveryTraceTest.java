@@ -19,6 +19,7 @@ import io.stratagraph.model.query.AdjacencyQuery;
 import io.stratagraph.model.query.Operator;
 import io.stratagraph.model.query.PropertyFilter;
 import io.stratagraph.model.query.VertexQuery;
+import io.stratagraph.model.schema.FeedConfig;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexScope;
 import io.stratagraph.model.schema.IndexType;
@@ -37,6 +38,7 @@ import io.stratagraph.protocol.transaction.TransactionMethods;
 import io.stratagraph.simulation.LoopConditions;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.simulation.Simulation;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +50,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junitpioneer.jupiter.StdErr;
+import org.junitpioneer.jupiter.StdIo;
 
 /**
  * The traces that each rule of a recovery prevents. Every partition has one replica, so one old disk is a lost majority:
@@ -426,6 +430,83 @@ class RecoveryTraceTest {
     }
 
     @Test
+    @ExpectedToFail("No remaining disk has the lost share, and the other partition keeps no earlier values")
+    void keepsATransactionWholeAfterAnAcceptedLoss() {
+        List<ElementId> accounts = List.of(addVertex(0, "balance", "old"), addVertex(1, "balance", "old"));
+
+        loseWrites(storage2, () -> setBalances(accounts, "new"));
+
+        assertThat(readVertex(front, accounts.getFirst()).getValues("balance"))
+                .isEqualTo(readVertex(front, accounts.getLast()).getValues("balance"));
+    }
+
+    /** The large values fill several pages of the scan. */
+    @Test
+    @StdIo
+    void logsExactlyTheTransactionsThatAreAppliedInPart(StdErr log) {
+        enableFeed();
+        ElementId damaged = addVertex(1, "balance", "old");
+        List<ElementId> intact =
+                Stream.generate(() -> addVertex(0, "balance", "old")).limit(5).toList();
+        String largeValue = "secret".repeat(100_000);
+        setBalances(List.of(intact.get(0), damaged), largeValue);
+
+        loseWrites(storage2, () -> {
+            setBalances(List.of(intact.get(1), damaged), largeValue);
+            setBalances(List.of(intact.get(2), intact.get(3)), largeValue);
+            setBalances(List.of(damaged), "lost");
+            setBalances(List.of(intact.get(4), damaged), largeValue);
+        });
+
+        assertThat(log.capturedString()).doesNotContain("secret");
+        assertThat(log.capturedLines())
+                .filteredOn(line -> line.contains("is applied in only 1 of its 2 partitions"))
+                .extracting(line -> line.substring(line.indexOf("[UPDATE")).strip())
+                .containsExactly(
+                        "[UPDATE vertex=%s keys=[balance]]".formatted(intact.get(1)),
+                        "[UPDATE vertex=%s keys=[balance]]".formatted(intact.get(4)));
+    }
+
+    @Test
+    @ExpectedToFail("The values have different claims, and a repair compares only the holders of one claim")
+    void keepsOneOwnerOfNumbersThatAreEqualAfterRounding() {
+        assertThat(front.applySchema(Front.createIndex("price", IndexType.DOUBLE, true)))
+                .isEmpty();
+        ElementId formerOwner = addVertex(1, KEY, "a");
+        ElementId owner = addVertex(0, KEY, "b");
+        BigDecimal price = new BigDecimal("19.99");
+        front.write(transaction -> transaction.setProperty(formerOwner, "price", Front.toProperties(19.99f)));
+
+        loseWrites(storage2, () -> {
+            front.write(transaction -> transaction.setProperty(formerOwner, "price", List.of()));
+            front.write(transaction -> transaction.setProperty(owner, "price", Front.toProperties(price)));
+        });
+
+        assertThat(Stream.of(formerOwner, owner).flatMap(id -> readVertex(front, id).getValues("price").stream()))
+                .hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail("No disk differs from that of a power cut at the time of the copies")
+    void returnOfAllDisksToOneMomentWaitsForConsent() {
+        cluster.runForSeconds(1);
+        Map<SimulatedNode, SimulatedNode.DiskImage> copies =
+                Map.of(storage1, storage1.captureDisk(), storage2, storage2.captureDisk());
+        addVertex(0, "unindexed", "lost");
+        addVertex(1, "unindexed", "lost");
+        cluster.runForSeconds(31);
+
+        cluster.storageNodes.forEach(SimulatedNode::crash);
+        cluster.storageNodes.forEach(node -> {
+            node.restoreDisk(copies.get(node));
+            cluster.startStorageNode(node);
+        });
+        cluster.runForSeconds(8);
+
+        assertThat(pollRecovery(List.of()).listLostPartitions()).isNotEmpty();
+    }
+
+    @Test
     void dropsOnlyTheIndexThatARestoredValueDoesNotFit() {
         SchemaSpec.Index ageIndex = Front.createIndex("age", IndexType.LONG, false);
         SchemaSpec.Index cityIndex = Front.createIndex("city", IndexType.STRING, false);
@@ -633,6 +714,18 @@ class RecoveryTraceTest {
         node.restoreDisk(image);
         cluster.startStorageNode(node);
         cluster.runForSeconds(4);
+    }
+
+    private void enableFeed() {
+        assertThat(front.applySchema(new SchemaSpec(List.of(Front.STRING_INDEX, EMAIL_INDEX), List.of())
+                        .withFeed(new FeedConfig(3600))))
+                .isEmpty();
+        cluster.runForSeconds(2);
+    }
+
+    private void setBalances(List<ElementId> accounts, String value) {
+        front.write(transaction ->
+                accounts.forEach(id -> transaction.setProperty(id, "balance", Front.toProperties(value))));
     }
 
     private ElementId addVertex(int partition, String key, String value) {

@@ -9,6 +9,8 @@ import io.stratagraph.protocol.feed.FeedMethods.BoundsResponse;
 import io.stratagraph.protocol.feed.FeedMethods.PullRequest;
 import io.stratagraph.protocol.feed.FeedMethods.PullResponse;
 import io.stratagraph.protocol.feed.FeedMethods.Read;
+import io.stratagraph.protocol.feed.FeedMethods.RepairPullRequest;
+import io.stratagraph.protocol.feed.FeedMethods.RepairPullResponse;
 import io.stratagraph.runtime.work.RequestContext;
 import io.stratagraph.storage.partition.read.ReadService;
 import io.stratagraph.storage.partition.state.FeedLog;
@@ -60,6 +62,21 @@ public final class FeedService {
                     Math.min(request.maxByteCount(), MAX_PULL_BYTES),
                     context);
         });
+    }
+
+    /** A log that is off belongs to a partition that has lost the schema with the feed, and every later commit. */
+    public CompletableFuture<RepairPullResponse> pullForRepair(RepairPullRequest request, RequestContext context) {
+        if (getMarks().isEmpty()) {
+            return CompletableFuture.completedFuture(
+                    new RepairPullResponse(Version.ZERO, new PullResponse(List.of(), request.last(), null)));
+        }
+        Version start = term.state.getFeedLog().getStart();
+        return scanner.readRecords(
+                        Version.max(request.cursor().version(), start),
+                        request.last(),
+                        Math.min(request.maxByteCount(), MAX_PULL_BYTES),
+                        context)
+                .thenApply(page -> new RepairPullResponse(start, page));
     }
 
     public CompletableFuture<BoundsResponse> getBounds(BoundsRequest request, RequestContext context) {
