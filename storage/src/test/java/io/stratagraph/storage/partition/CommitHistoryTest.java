@@ -56,7 +56,7 @@ class CommitHistoryTest {
 
     @Test
     void datesNothingByOneSlowClockWhileAnotherNodeIsDown() {
-        cluster.nodes.getFirst().setWallClockError(Duration.ofSeconds(-600));
+        cluster.nodes.getFirst().setWallClockError(Duration.ofMinutes(-10));
         cluster.nodes.getLast().kill();
         cluster.runForMillis(3_000);
         setRetention(3600);

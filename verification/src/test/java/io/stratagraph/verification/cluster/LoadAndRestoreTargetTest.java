@@ -244,6 +244,18 @@ class LoadAndRestoreTargetTest {
         assertThat(target.runSuccessfully("schema", "show")).contains("login");
     }
 
+    /** An earlier attempt applies such a rule if its time had the same elements and another schema. */
+    @Test
+    void resumeKeepsNoExpiryRuleThatTheRestoredSchemaLacks() throws IOException {
+        interruptRestore(backup);
+        target.applySchema("expiry: [{element: vertex, label: login, property: at, after: 30d}]");
+
+        assertResumeIsRefused(backup, "--allow-drop");
+        target.runSuccessfully("backup", "restore", "--resume", "--allow-drop", backup);
+
+        assertThat(target.runSuccessfully("schema", "show")).doesNotContain("login");
+    }
+
     @Test
     void resumeAddsEdgesThatAreMissingWithinABatch() throws IOException {
         interruptRestore(backup);
