@@ -62,6 +62,28 @@ class RestartRecordTest {
         assertThat(follower.getGroup(0).getTerm()).isEqualTo(term + 1);
     }
 
+    /** The follower returns to a snapshot of its machine, so the others elect a leader without entries that the former one has applied. */
+    @Test
+    void resumedReplicaDiscardsAStateWithEntriesThatTheGroupHasLost() {
+        simulation.getNetwork().isolate(third.node);
+        Runnable restoreMachine = follower.node.captureMachine();
+        cluster.replicateCommands(0, 3, 10);
+        leader.stateMachines[0].requestCheckpoint();
+        simulation.runFor(Duration.ofSeconds(1));
+        leader.node.kill();
+        follower.node.kill();
+        restoreMachine.run();
+        cluster.histories.getFirst().hashesByIndex.clear();
+        follower.start();
+        simulation.getNetwork().heal();
+        cluster.replicateCommands(0, 10, 10);
+
+        leader.start();
+        cluster.waitUntilConverged(0);
+
+        assertThat(leader.stateMachines[0].getHash()).isEqualTo(follower.stateMachines[0].getHash());
+    }
+
     @Test
     void restartOfAllProcessesNeedsNoUnanimousElection() {
         cluster.histories.getFirst().reportedEpochs.clear();

@@ -50,13 +50,16 @@ final class HistoryCheck {
         return true;
     }
 
-    /** An active voter took part in every election of its epoch, so a contradiction is a fault that must stop it. */
+    /**
+     * An active voter took part in every election of its epoch, so a contradiction is a fault that must stop it. That guards only the entries
+     * through its commit index. A restarted one may have applied later entries, and discards its history as it would after a reboot.
+     */
     boolean mustDiscard(Append append) {
         long index = append.previousIndex();
         if (isUnverifiable(index, append.previousTerm(), true)) {
             return true;
         }
-        if (replica.isActive() && append.isForVoter()) {
+        if (replica.isActive() && append.isForVoter() && replica.getAppliedIndex() <= replica.getCommitIndex()) {
             return false;
         }
         boolean isContradicted = contradictsFinalEntries(index, append.previousTerm());
