@@ -80,7 +80,7 @@ final class TieBreakerInserter {
                 }
             }
         }
-        return isInputSequence && !hasSorted ? areAllSequences : isAnySequence;
+        return (isInputSequence && !hasSorted) ? areAllSequences : isAnySequence;
     }
 
     /** Returns whether {@code step} emits all results of the child that is its argument at {@code index}. */
