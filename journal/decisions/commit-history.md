@@ -59,7 +59,7 @@ That includes the ordinary restore of an old backup whose elements have expired 
 
 ## Not solved
 
-- If a majority of the clocks, or the only storage node's, is ahead and then corrected, time stands still until it has caught up. The commits of that period have one time, and only a cursor separates them.
+- If a majority of the clocks, or the only storage node's, is ahead and then corrected, time stands still until it has caught up. The commits of that period have one time, and only a cursor separates them. Those times are [refused](../bugs/client/restore-after-a-clock-setback-omitted-commits.md).
 - A new leader does not know its predecessor's last timestamp, only one up to 3 s before. If the majority's clocks are set back during that very election, the times of those 3 s can be lowered. Starting above the whole reservation would
   instead postdate up to 2 s of commits after every failover.
-- Before the finalization, `commit_time` is still the front server's, and `since` can miss a slow write or one of a fast front server.
+- Before the finalization, `commit_time` is still the front server's, and `since` can miss a write of a front server that is behind, or over a minute ahead.

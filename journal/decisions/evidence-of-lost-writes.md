@@ -17,7 +17,8 @@ returned with old disks, the cluster resumed with 95 of 120 writes, although an 
 | The commit index from heartbeats, in the metadata leader's memory | Rejected. Old disks mostly follow an outage of all machines, which erases it |
 
 Two cases stay invisible. One is a loss of under 30 s of writes that touched one partition and no running index replica. The other is a return of all storage disks to one moment while no index
-node with a later state runs. No remaining disk then differs from that of a power cut at that moment. `RecoveryTraceTest` has the first as an expected failure.
+node with a later state runs. No remaining disk then differs from that of a power cut at that moment. `RecoveryTraceTest` has both as expected failures.
+`LostLogTailTest` has the one for feed cursors, and `LostWriteCacheTest` that for a cache after a loss of under a second.
 
 An old majority that lacks only the periodic commit needs consent although it lacks no write. The digests are sums, and cannot tell.
 
@@ -31,15 +32,21 @@ while one voter is down, so the loss of one zone would stop a tier that has no s
 
 ## `--accept-data-loss` and whole transactions
 
-Nothing was built; the options were only worked through. The server knows of this loss, and the operator has accepted it.
+The server knows of this loss, and the operator has accepted it. Only the last option was built.
 
 | Option | Verdict |
 | --- | --- |
 | Complete the transaction | The lost share existed only on the lost replicas. Every participant would have to log all shares, which multiplies the bytes of each commit by its participants, and still fails when all of them lose it |
 | Undo the surviving shares | A replica keeps earlier values only in memory, and for seconds. Later acknowledged transactions may have read the shares, so the undo would spread the loss to intact partitions |
-| Name the transactions | Outcomes are collected after a minute, and their ids mean nothing to a client |
+| Name the transactions by their outcomes | A partition keeps those of the last minute before a peer stopped, but they have neither participants nor elements, and their ids mean nothing to a client |
+| Keep the recent commits with their participants and an element | About 80 bytes per commit and replica for a minute (computed), on the path of every write |
+| **Count the shares in the change feed** | A share of a transaction with several ends with their number, usually one byte. Before the repair discards the feed logs, `PartialTransactionScan` merges them, and the metadata leader logs each transaction with too few shares |
 
-A restore of a followed backup to a time before the loss gives a state of whole transactions. `KnownStorageIssuesTest` keeps the expected failure.
+The scan starts 10 s before the last commit that a damaged partition has kept, and ends after 30 s. It says so if it has timed out or a log begins later, as after a split. It cannot see a loss that later commits of that
+partition have buried, and it was not run on real processes or under load. `RecoveryTraceTest.logsExactlyTheTransactionsThatAreAppliedInPart` has it. Without the feed no record names a transaction's elements, so nobody is told.
+The transaction stays partial in either case: the feed has no earlier values for an undo, and not the lost share.
+
+A restore of a followed backup to a time before the loss gives a state of whole transactions. `KnownStorageIssuesTest` and `RecoveryTraceTest` have the expected failure.
 
 ## A sole voter's old disk
 
