@@ -250,7 +250,8 @@ class LoadAndRestoreTargetTest {
         interruptRestore(backup);
         target.applySchema("expiry: [{element: vertex, label: login, property: at, after: 30d}]");
 
-        assertResumeIsRefused(backup, "--allow-drop");
+        assertThat(target.runCommand("backup", "restore", "--resume", backup).errorOutput())
+                .contains("login.at", "--allow-drop");
         target.runSuccessfully("backup", "restore", "--resume", "--allow-drop", backup);
 
         assertThat(target.runSuccessfully("schema", "show")).doesNotContain("login");
