@@ -84,6 +84,10 @@ final class GraphCommand {
                         .forEach(example -> lines.add("  " + example.description()));
             }
         });
+        if (!report.wrongLabelCounts().isEmpty()) {
+            lines.add("WRONG_LABEL_COUNT: " + report.wrongLabelCounts().size());
+            report.wrongLabelCounts().forEach(description -> lines.add("  " + description));
+        }
         return String.join("\n", lines);
     }
 }

@@ -43,6 +43,14 @@ class GraphCommandTest {
     }
 
     @Test
+    void verifyFailsForAWrongLabelCount() throws IOException {
+        String report = CLEAN_REPORT.formatted(REPLICAS.formatted("") + ", \"wrong_label_counts\": [\"partition=0\"]");
+
+        assertThat(runCommand(report, "verify")).isOne();
+        assertThat(output.toString()).contains("Found 1", "WRONG_LABEL_COUNT: 1\n  partition=0");
+    }
+
+    @Test
     void verifyFailsIfTheFrontServerComparesNoReplicas() throws IOException {
         assertThat(runCommand(CLEAN_REPORT.formatted("null"), "verify")).isOne();
         assertThat(output.toString()).contains("--endpoint").doesNotContain("No differences.");

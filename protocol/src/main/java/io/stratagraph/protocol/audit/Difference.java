@@ -4,7 +4,7 @@ import io.stratagraph.model.graph.EdgeKey;
 
 /** One disagreement between stored records. {@code description} names elements and indexes, and never a property value. */
 public record Difference(Kind kind, String description) {
-    /** What is wrong, and what a repair does about it. */
+    /** What is wrong, and what a repair does about it. Released commands cannot read a report with a further kind. */
     public enum Kind {
         /** An edge has one half, or its halves have different properties. Both become equal to the newer side. */
         UNMATCHED_EDGE_HALF,
@@ -19,10 +19,7 @@ public record Difference(Kind kind, String description) {
         HOLDER_WITHOUT_CLAIM,
 
         /** An element has what another holder has claimed. A vertex loses that value, and an edge is removed. */
-        SECOND_HOLDER,
-
-        /** A replica's counts per label, or its keys that find vertices by label, disagree with its elements. It derives them again. */
-        WRONG_LABEL_COUNT
+        SECOND_HOLDER
     }
 
     static String describeEdge(EdgeKey edge) {

@@ -51,6 +51,7 @@ public final class GraphAudit {
     private final Supplier<CompletableFuture<Long>> timestampSource;
     private final Map<Difference.Kind, Long> differenceCounts = new EnumMap<>(Difference.Kind.class);
     private final List<Difference> examples = new ArrayList<>();
+    private final List<String> wrongLabelCounts = new ArrayList<>();
 
     private GraphAudit(
             NodeRuntime runtime,
@@ -66,8 +67,6 @@ public final class GraphAudit {
         for (Difference.Kind kind : Difference.Kind.values()) {
             differenceCounts.put(kind, 0L);
         }
-        // The command of release 0.4.0 can then read the report of an intact graph.
-        differenceCounts.remove(Difference.Kind.WRONG_LABEL_COUNT);
     }
 
     /** Reports the differences and changes nothing. */
@@ -142,7 +141,7 @@ public final class GraphAudit {
                 .thenCompose(replicas -> replicas.mismatches().isEmpty()
                         ? checkEqualReplicas(replicas)
                         : CompletableFuture.completedFuture(
-                                new AuditReport(0, 0, differenceCounts, examples, replicas)));
+                                new AuditReport(0, 0, differenceCounts, examples, wrongLabelCounts, replicas)));
     }
 
     /** A replica that was skipped may be the only intact one, so nothing is repaired without it. */
@@ -178,8 +177,13 @@ public final class GraphAudit {
                 .run()
                 .thenCompose(halfCount -> checkClaims()
                         .thenCompose(claimCount -> checkLabels(replicas)
-                                .thenApply(_ ->
-                                        new AuditReport(halfCount, claimCount, differenceCounts, examples, replicas))));
+                                .thenApply(_ -> new AuditReport(
+                                        halfCount,
+                                        claimCount,
+                                        differenceCounts,
+                                        examples,
+                                        wrongLabelCounts,
+                                        replicas))));
     }
 
     /** A recovery omits it, since a replica loses its counts only together with the writes that changed them. */
@@ -192,7 +196,7 @@ public final class GraphAudit {
                                 .filter(_ -> commitsRepairs)
                                 .map(violation -> snapshot.recountLabels(violation.partition(), violation.nodeName()))
                                 .toList())
-                        .thenRun(() -> violations.forEach(violation -> recordDifference(violation.toDifference())))));
+                        .thenRun(() -> violations.forEach(this::recordWrongLabelCount))));
     }
 
     /** A value that a second holder loses may have a claim in another index of its property, so the pass repeats. */
@@ -238,6 +242,13 @@ public final class GraphAudit {
                 }
             }
         });
+    }
+
+    private void recordWrongLabelCount(LabelCheck.Violation violation) {
+        if (commitsRepairs) {
+            LOG.info("Repaired WRONG_LABEL_COUNT: {}", violation.describe());
+        }
+        wrongLabelCounts.add(violation.describe());
     }
 
     private void recordDifference(Difference difference) {

@@ -12,10 +12,8 @@ import java.util.concurrent.CompletableFuture;
 final class LabelCheck {
     /** A replica whose {@code balances} are not zero. */
     record Violation(int partition, String nodeName, List<LabelBalance> balances) {
-        Difference toDifference() {
-            return new Difference(
-                    Difference.Kind.WRONG_LABEL_COUNT,
-                    "partition=%d on node=%s has wrong %s".formatted(partition, nodeName, balances));
+        String describe() {
+            return "partition=%d on node=%s has wrong %s".formatted(partition, nodeName, balances);
         }
     }
 

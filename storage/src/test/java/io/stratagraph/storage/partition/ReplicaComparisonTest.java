@@ -14,6 +14,7 @@ import io.stratagraph.model.schema.EdgeOrder;
 import io.stratagraph.model.schema.IndexDefinition;
 import io.stratagraph.model.schema.IndexType;
 import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.admin.Json;
 import io.stratagraph.protocol.audit.AuditReport;
 import io.stratagraph.protocol.audit.Difference;
 import io.stratagraph.protocol.audit.GraphAudit;
@@ -27,6 +28,7 @@ import io.stratagraph.runtime.RpcException;
 import io.stratagraph.runtime.WriteBatch;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.storage.partition.state.PartitionKeys;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -114,10 +116,14 @@ class ReplicaComparisonTest {
         cluster.runForMillis(5_000);
         assertThat(countEdges()).isEqualTo(VERTEX_COUNT - 1);
 
-        assertThat(verifyGraph().examples())
+        assertThat(verifyGraph().wrongLabelCounts())
                 .hasSize(cluster.nodes.size())
-                .allMatch(difference -> difference.description().endsWith("[EDGE_COUNTS]"));
-        assertThat(repairGraph().differenceCounts()).containsEntry(Difference.Kind.WRONG_LABEL_COUNT, 3L);
+                .allMatch(description -> description.endsWith("[EDGE_COUNTS]"));
+        AuditReport repair = repairGraph();
+        assertThat(repair.countDifferences()).isEqualTo(3);
+        assertThat(new String(Json.toBytes(repair), StandardCharsets.UTF_8))
+                .as("The command of release 0.4.0 refuses an unknown kind of difference")
+                .doesNotContain("WRONG_LABEL_COUNT");
         cluster.nodes.forEach(SimulatedNode::crash);
         cluster.nodes.forEach(cluster::start);
         cluster.waitUntilReady();
@@ -132,13 +138,14 @@ class ReplicaComparisonTest {
         SimulatedNode follower = cluster.getOtherNodes(cluster.getLeader(0)).getFirst();
         deleteFirstKey(follower, 0, LABEL_KEY_SPACE);
 
-        assertThat(repairGraph().examples())
-                .extracting(Difference::description)
+        AuditReport repair = repairGraph();
+        assertThat(repair.examples()).isEmpty();
+        assertThat(repair.wrongLabelCounts())
                 .containsExactly("partition=0 on node=%s has wrong [LABEL_KEYS]".formatted(follower.getName()));
         client.commit(StorageClient.createVertex(ElementId.of(-1), -1L));
         cluster.runForMillis(5_000);
 
-        assertThat(verifyGraph().differenceCounts()).doesNotContainKey(Difference.Kind.WRONG_LABEL_COUNT);
+        assertThat(verifyGraph().wrongLabelCounts()).isEmpty();
         findFirstKey(follower, 0, LABEL_KEY_SPACE);
     }
 
@@ -188,13 +195,9 @@ class ReplicaComparisonTest {
         }
         assertThat(verifyGraph().replicas().mismatches().getFirst().intact()).isEmpty();
 
-        assertThat(cluster.await(startRefill()).examples())
-                .extracting(Difference::kind)
-                .containsExactly(
-                        Difference.Kind.UNMATCHED_EDGE_HALF,
-                        Difference.Kind.WRONG_LABEL_COUNT,
-                        Difference.Kind.WRONG_LABEL_COUNT,
-                        Difference.Kind.WRONG_LABEL_COUNT);
+        AuditReport repair = cluster.await(startRefill());
+        assertThat(repair.examples()).extracting(Difference::kind).containsExactly(Difference.Kind.UNMATCHED_EDGE_HALF);
+        assertThat(repair.wrongLabelCounts()).hasSize(3);
 
         AuditReport report = verifyGraph();
         assertThat(report.hasDifferences()).isFalse();

@@ -635,7 +635,7 @@ class RecoveryTraceTest {
                     .thenCompose(timestamp -> PinnedSnapshot.pinAllReplicas(client.runtime, client.view, timestamp)));
         }
 
-        assertThat(client.verifyGraph().examples()).isEmpty();
+        assertThat(client.verifyGraph().countDifferences()).isZero();
     }
 
     @Test
@@ -775,6 +775,6 @@ class RecoveryTraceTest {
     }
 
     private void assertNoDifference() {
-        assertThat(front.verifyGraph().examples()).isEmpty();
+        assertThat(front.verifyGraph().countDifferences()).isZero();
     }
 }
