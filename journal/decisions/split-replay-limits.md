@@ -7,7 +7,7 @@ for up to 8 s ([the bugs](../bugs/storage/split-replay-never-ended-or-froze-for-
 
 | Rule | Where |
 | --- | --- |
-| A page has 16 to 512 KiB. It halves if a round takes 150 ms longer than the fastest one, and else doubles while more remains | `ReplayControl` |
+| A page has 16 to 512 KiB. It halves if a call takes 150 ms longer than its target's latency, and else doubles while over a quarter of it remains | `ReplayControl` |
 | The source freezes when one page and at most 1,024 entries remain | `ReplayControl` |
 | If more than a page is unreplayed 0.5 s after the freeze, the source unfreezes at once, and throttles | `TransferDriver` |
 | If the backlog does not fall by an eighth of what is replayed in 2 s, the source throttles: writes get half of the replayed bytes, and pages grow to 2 MiB | `SplitThrottle` |
@@ -21,7 +21,8 @@ for up to 8 s ([the bugs](../bugs/storage/split-replay-never-ended-or-froze-for-
 - *Size pages by bytes alone.* A write of 30 bytes to a vertex of 2 MB costs the target as much as a large one, so 512 KiB of them outlast any freeze.
 - *The feed's share of the disk,* which is the free space divided by the node's replicas. With 30 replicas it would cancel long copies beside ample space, and it sees only the leader's disk.
 
-**What failed.** The first throttle waited in `WriteQuota`, whose refusal is `OVERLOADED`. A prepare may wait only 200 ms, and front servers do not repeat that reason:
+**What failed.** The fastest round as the baseline [kept the page at 16 KiB over long round trips](../bugs/storage/split-was-cancelled-without-end-over-long-round-trips.md).
+The first throttle waited in `WriteQuota`, whose refusal is `OVERLOADED`. A prepare may wait only 200 ms, and front servers do not repeat that reason:
 993 of 3,179 writes of `0.4.0-splits-6` failed. It now refuses as `WRONG_PARTITION`, which front servers of 0.4.0 already repeat until the request's timeout, also for a `g.tx()`.
 
 **Results.** Single runs of the tester's scripts, on a host with a load average of 40 to 60 on 32 cores.

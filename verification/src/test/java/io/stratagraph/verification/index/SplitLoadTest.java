@@ -9,17 +9,21 @@ import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
 import io.stratagraph.protocol.split.SplitMethods;
+import io.stratagraph.simulation.NetworkConditions;
 import io.stratagraph.simulation.SimulatedNode;
 import io.stratagraph.simulation.Simulation;
 import io.stratagraph.transaction.expiry.VertexDrop;
 import io.stratagraph.verification.index.IndexCluster.HeldMessages;
 import io.stratagraph.verification.index.SplitCluster.Step;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Splits beside writes that are larger or faster than the replay. All times are simulated. */
 class SplitLoadTest {
@@ -44,6 +48,33 @@ class SplitLoadTest {
         }
 
         assertThat(split).isCompletedWithValue(List.of(2, 3));
+        splits.assertConsistent();
+    }
+
+    /** Calls without batches need no Raft round. The round trip rises to 160 ms at {@code slowdownMillis}, and each write has 2 KB. */
+    @ParameterizedTest
+    @CsvSource({"0, 10", "0, 3", "2000, 10"})
+    void convergesAtTheFirstAttemptWithLongRoundTrips(long slowdownMillis, long writeIntervalMillis) {
+        simulation.schedule(
+                TimeUnit.MILLISECONDS.toNanos(slowdownMillis),
+                () -> simulation
+                        .getNetwork()
+                        .setConditions(
+                                NetworkConditions.RELIABLE.withLatency(Duration.ofMillis(80), Duration.ofMillis(81))));
+        CompletableFuture<List<Integer>> split = splits.startSplit(SOURCE);
+        long deadlineNanos = simulation.getNanos() + TimeUnit.SECONDS.toNanos(20);
+        List<CompletableFuture<Void>> writes = new ArrayList<>();
+
+        while (!split.isDone() && simulation.getNanos() < deadlineNanos) {
+            ElementId id = ElementId.of(ids.get(writes.size() % ids.size()));
+            writes.add(front.startWrite(
+                    transaction -> transaction.setProperty(id, "content", Front.toProperties("x".repeat(2_000)))));
+            simulation.runFor(Duration.ofMillis(writeIntervalMillis));
+        }
+
+        assertThat(split).isCompletedWithValue(List.of(2, 3));
+        simulation.getNetwork().setConditions(NetworkConditions.RELIABLE);
+        writes.forEach(simulation::await);
         splits.assertConsistent();
     }
 

@@ -2,6 +2,8 @@ package io.stratagraph.storage.partition.leader;
 
 import io.stratagraph.model.StratagraphException;
 import io.stratagraph.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -19,8 +21,17 @@ final class ReplayControl {
     /** Of small commits, about what one call replays in a few milliseconds. */
     static final int MAX_FROZEN_REPLAY_COUNT = 1024;
 
-    /** What a page may take beyond the fastest round, which is about the time of the network. */
+    /** What a page may take beyond its target's latency. */
     private static final long MAX_PAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+    /** Any longer time counts as the cost of the page, since the call with the activation has a timeout. */
+    private static final long MAX_LATENCY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A faster call lowers a latency by this share of the difference, so that one outlier does not shrink the pages. */
+    private static final int LATENCY_DECAY_DIVISOR = 4;
+
+    /** The last page has the writes of several rounds: the previous one, and those of the freeze. */
+    private static final int FROZEN_ROUND_COUNT = 4;
 
     /** The replay must gain an eighth of what it sends in each such period. */
     private static final long GAIN_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -34,7 +45,11 @@ final class ReplayControl {
     private final CommitReplay replay;
     private final SplitThrottle throttle;
     private int pageBytes = MIN_PAGE_BYTES;
-    private long fastestRoundNanos = Long.MAX_VALUE;
+
+    /** By target: the part of a call's duration that a smaller page would not save, which is the round trips and the log sync. */
+    private final Map<Integer, Long> latencyNanosByTarget = new HashMap<>();
+
+    private boolean isRoundSlow;
 
     private long periodStartNanos;
     private long periodStartBacklogBytes;
@@ -61,19 +76,37 @@ final class ReplayControl {
         return Math.min(pageBytes, MAX_PAGE_BYTES);
     }
 
+    /** Returns the time in which the slowest target is expected to apply one page. */
+    long getPageTimeoutNanos() {
+        return latencyNanosByTarget.values().stream().reduce(0L, Math::max) + MAX_PAGE_NANOS;
+    }
+
     boolean hasCaughtUp() {
         return replay.getRemainingCount() <= MAX_FROZEN_REPLAY_COUNT
                 && replay.getRemainingBytes() <= getFrozenPageBytes();
     }
 
-    /** Records that the targets have applied {@code sentBytes} of mutations in {@code roundNanos}. Throws if the replay cannot catch up. */
-    void recordRound(long sentBytes, long roundNanos) {
-        fastestRoundNanos = Math.min(fastestRoundNanos, roundNanos);
-        if (roundNanos - fastestRoundNanos > MAX_PAGE_NANOS) {
+    /** Records that {@code target} has applied its part of a page in {@code durationNanos}. Omit calls without batches, which need no Raft round. */
+    void recordCall(int target, long durationNanos) {
+        long sampleNanos = Math.min(durationNanos, MAX_LATENCY_NANOS);
+        long latencyNanos = latencyNanosByTarget.getOrDefault(target, sampleNanos);
+        if (sampleNanos < latencyNanos) {
+            latencyNanos -= (latencyNanos - sampleNanos) / LATENCY_DECAY_DIVISOR;
+        } else if (pageBytes == MIN_PAGE_BYTES) {
+            latencyNanos = sampleNanos;
+        }
+        latencyNanosByTarget.put(target, latencyNanos);
+        isRoundSlow |= durationNanos - latencyNanos > MAX_PAGE_NANOS;
+    }
+
+    /** Records that the targets have applied {@code sentBytes} of mutations. Throws if the replay cannot catch up. */
+    void recordRound(long sentBytes) {
+        if (isRoundSlow) {
             pageBytes = Math.max(pageBytes / 2, MIN_PAGE_BYTES);
-        } else if (replay.getRemainingBytes() > pageBytes) {
+        } else if (replay.getRemainingBytes() * FROZEN_ROUND_COUNT > pageBytes) {
             pageBytes = Math.min(pageBytes * 2, throttle.isOn() ? MAX_THROTTLED_PAGE_BYTES : MAX_PAGE_BYTES);
         }
+        isRoundSlow = false;
         throttle.recordReplay(sentBytes, pageBytes);
         if (hasCaughtUp()) {
             beginPeriod();

@@ -5,9 +5,15 @@ final class SplitThrottle {
     /** Counts the mutations and the rows that they rewrite. */
     private static final int MIN_DELAYED_BYTES = 8 << 10;
 
+    /** Large writes get at least this share of the replay, whatever the rate of small ones. */
+    private static final int MIN_SHARE_DIVISOR = 16;
+
     private boolean isOn;
 
-    /** The encoded mutations that may still be admitted. The last admitted write may make it negative. */
+    /** The encoded mutations of the small writes since the last round of the replay. */
+    private long smallWriteBytes;
+
+    /** The encoded mutations of large writes that may still be admitted. The last admitted write may make it negative. */
     private long creditBytes;
 
     boolean isOn() {
@@ -26,6 +32,7 @@ final class SplitThrottle {
 
     void turnOff() {
         isOn = false;
+        smallWriteBytes = 0;
         creditBytes = 0;
     }
 
@@ -34,14 +41,20 @@ final class SplitThrottle {
         if (!isOn) {
             return true;
         }
-        boolean isAdmitted = creditBytes > 0 || encodedBytes + rowBytes < MIN_DELAYED_BYTES;
+        if (encodedBytes + rowBytes < MIN_DELAYED_BYTES) {
+            smallWriteBytes += encodedBytes;
+            return true;
+        }
+        boolean isAdmitted = creditBytes > 0;
         creditBytes -= isAdmitted ? encodedBytes : 0;
         return isAdmitted;
     }
 
     /** Unused credit does not accumulate beyond {@code maxCreditBytes}. */
     void recordReplay(long encodedBytes, long maxCreditBytes) {
-        creditBytes = Math.min(creditBytes + encodedBytes / 2, maxCreditBytes);
+        long earnedBytes = Math.max(encodedBytes / 2 - smallWriteBytes, encodedBytes / MIN_SHARE_DIVISOR);
+        creditBytes = Math.min(creditBytes + earnedBytes, maxCreditBytes);
+        smallWriteBytes = 0;
     }
 
     /** For a replay that has caught up, and waits for something else. */

@@ -50,6 +50,10 @@ final class TargetChannel {
         this.snapshotTimestamp = snapshotTimestamp;
     }
 
+    int getPartition() {
+        return target.partition();
+    }
+
     /** Nobody reads the target yet, so a commit may span batches. */
     void addMutation(Version version, Mutation mutation, int byteCount) {
         if (openCommits.isEmpty() || !openCommits.getLast().version().equals(version)) {

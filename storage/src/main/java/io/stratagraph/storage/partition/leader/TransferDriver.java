@@ -303,10 +303,10 @@ final class TransferDriver {
             long pageStartNanos = loop.getNanos();
             return replayPage(control.getPageBytes())
                     .thenCompose(sentBytes -> Futures.collectAll(channels.values().stream()
-                                    .map(channel -> channel.sendBatches(WorkClass.BACKGROUND, TARGET_TIMEOUT_NANOS))
+                                    .map(channel -> sendReplayedBatches(channel, pageStartNanos))
                                     .toList())
                             .thenCompose(responses -> {
-                                control.recordRound(sentBytes, loop.getNanos() - pageStartNanos);
+                                control.recordRound(sentBytes);
                                 if (!control.hasCaughtUp()) {
                                     unreadyNanos = loop.getNanos();
                                     return pauseReplay(pageStartNanos).thenCompose(_ -> catchUp(loop.getNanos()));
@@ -322,6 +322,17 @@ final class TransferDriver {
                                 }
                                 return loop.delay(REPLAY_POLL_NANOS).thenCompose(_ -> catchUp(startNanos));
                             }));
+        }
+
+        private CompletableFuture<ImportResponse> sendReplayedBatches(TargetChannel channel, long pageStartNanos) {
+            boolean hasBatches = channel.hasUnsentBatches();
+            return channel.sendBatches(WorkClass.BACKGROUND, TARGET_TIMEOUT_NANOS)
+                    .thenApply(response -> {
+                        if (hasBatches) {
+                            control.recordCall(channel.getPartition(), loop.getNanos() - pageStartNanos);
+                        }
+                        return response;
+                    });
         }
 
         private boolean awaitsThrottledWrites() {
@@ -385,10 +396,13 @@ final class TransferDriver {
             });
         }
 
+        /** With long round trips, the freeze expires before any page is applied, so the last page but one has its own timeout. */
         private CompletableFuture<Void> sendFrozenPage() {
+            boolean isLastPageNext = replay.getRemainingBytes() <= control.getFrozenPageBytes();
+            long deadlineNanos = loop.getNanos() + (isLastPageNext ? control.getPageTimeoutNanos() : 0);
             CompletableFuture<?> sent = sendBatches(WorkClass.COMMIT, TARGET_TIMEOUT_NANOS);
-            return waitUntil(() -> sent.isDone() || isFreezeExpired())
-                    .thenCompose(_ -> isFreezeExpired() && !(sent.isDone() && replay.getRemainingCount() == 0)
+            return waitUntil(() -> sent.isDone() || (isFreezeExpired() && loop.getNanos() - deadlineNanos >= 0))
+                    .thenCompose(_ -> isFreezeExpired() && !(sent.isDone() && isLastPageNext)
                             ? postponeHandover(sent)
                             : sent.thenCompose(_ -> activateTargets()));
         }
