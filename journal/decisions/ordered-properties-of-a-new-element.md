@@ -13,3 +13,5 @@ but their [order and cardinality are lost](../bugs/query/folded-property-loses-t
 
 Only a chain with a computed or repeated key gets `OrderedAddStep`, and the executor runs neither. A computed key that yields `T.id` or `T.label` must reach the adding step,
 so that row runs a copy of it. The cost in time was not measured.
+
+At first, a literal key after a computed one escaped `ReservedKeysVerificationStrategy`. Such a key now also stays in the adding step, with the value null.

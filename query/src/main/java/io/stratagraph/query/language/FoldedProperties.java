@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.tinkerpop.gremlin.process.traversal.Traversal;
 import org.apache.tinkerpop.gremlin.process.traversal.lambda.CardinalityValueTraversal;
+import org.apache.tinkerpop.gremlin.process.traversal.step.PropertiesHolder;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.AddEdgeStepContract;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.AddVertexStepContract;
 import org.apache.tinkerpop.gremlin.structure.VertexProperty.Cardinality;
@@ -72,6 +73,10 @@ final class FoldedProperties {
         Object key = arguments[keyIndex];
         if (dependsOnOrder(key) && isFolded(cardinality, key, arguments.length - keyIndex - 2)) {
             traversal.getBytecode().addStep("property", arguments);
+            if (key instanceof String name && !literalKeys.contains(name)) {
+                // Null stores nothing. ReservedKeysVerificationStrategy reads the keys of the adding step.
+                ((PropertiesHolder) traversal.getSteps().get(addStepIndex)).addProperty(name, null);
+            }
             writes.add(OrderedAddStep.Write.create(
                     traversal.getSteps().size() - addStepIndex,
                     cardinality == null ? Cardinality.single : cardinality,

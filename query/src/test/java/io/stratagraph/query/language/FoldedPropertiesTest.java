@@ -69,6 +69,14 @@ class FoldedPropertiesTest {
                 .hasMessageContaining("a computed key of property() must be a string");
     }
 
+    @Test
+    void verifiesALiteralKeyThatFollowsAComputedKey() {
+        assertThatThrownBy(
+                        () -> runScript(
+                                "g.withStrategies(ReservedKeysVerificationStrategy(throwException:true)).addV().property(constant('k'),1).property('id',1)"))
+                .hasMessageContaining("reserved word: id");
+    }
+
     private String generateChain(boolean isVertex) {
         StringBuilder chain = new StringBuilder();
         for (int count = random.nextInt(1, 6); count > 0; count--) {
