@@ -26,7 +26,7 @@ final class AbsenceMonitor {
         readClock(epochMillis);
     }
 
-    /** Reports a message on a connection from before the skipped time, or that no replica has a peer which could send one. */
+    /** Reports a message on a connection from before the skipped time, or that no replica has another voter which would send one. */
     void onConnectionsIntact() {
         hasSkippedTime = hasSkippedTime && ticksSinceSkip < BUFFERED_TICKS;
     }

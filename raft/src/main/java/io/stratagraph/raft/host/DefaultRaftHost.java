@@ -294,7 +294,7 @@ public final class DefaultRaftHost implements RaftHost {
         transport.tick();
         stallMonitor.onTick(tickCount, loop.getNanos());
         absenceMonitor.onTick(runtime.getEpochMillis());
-        if (absenceMonitor.hasSkippedTime() && !hasPeer()) {
+        if (absenceMonitor.hasSkippedTime() && !hasOtherVoter()) {
             absenceMonitor.onConnectionsIntact();
         }
         if (tickCount % RECORD_RENEWAL_TICKS == 0 && !absenceMonitor.hasSkippedTime()) {
@@ -326,10 +326,11 @@ public final class DefaultRaftHost implements RaftHost {
         }
     }
 
-    private boolean hasPeer() {
+    /** Learners do not count: after an accepted loss, they may be the lost nodes. */
+    private boolean hasOtherVoter() {
         return groups.values().stream()
-                .flatMap(group -> group.getConfiguration().getMembers().stream())
-                .anyMatch(member -> !member.equals(nodeName));
+                .flatMap(group -> group.getConfiguration().voters().stream())
+                .anyMatch(voter -> !voter.equals(nodeName));
     }
 
     /** The node's logs grow for a follower only until they equal the free space. */
