@@ -147,6 +147,11 @@ class BackupDamageTest {
                     continue;
                 }
                 assertThat(RandomBackup.readElements(url, directory)).isEqualTo(source.getElements());
+                if (uploadIndex == 0) {
+                    assertThat(victims)
+                            .as("requests that faultSelector has chosen")
+                            .isNotEmpty();
+                }
             }
         }
     }

@@ -44,8 +44,9 @@ class StoredArchiveTest {
                 .containsExactlyInAnyOrder(expectedIndexes.split(" ", -1));
         assertThat(state.manifest().schema().expiryRules()).hasSize(isCertain ? 1 : 0);
         assertThat(output)
-                .filteredOn(line -> line.contains("does not record the schema") && line.contains("expiry account"))
-                .hasSize(isCertain ? 0 : 1);
+                .filteredOn(line -> line.contains("does not record the schema"))
+                .hasSize(isCertain ? 0 : 1)
+                .allMatch(line -> line.contains("Apply your schema file") && line.contains("expiry account"));
     }
 
     private static List<String> listVertexIds(ArchivedState state) throws IOException {

@@ -230,10 +230,13 @@ class AtomicCommitTest {
         for (int i = 0; i < 20; i++) {
             client.commit(setValue(first, i), setValue(second, i));
         }
+        cluster.runForMillis(20_000);
+        assertThat(cluster.sumMetric("stratagraph.storage.outcomes")).isZero();
         // This includes the periodic common commit that follows the writes.
-        cluster.runForMillis(50_000);
+        cluster.runForMillis(20_000);
+        assertThat(cluster.sumMetric("stratagraph.storage.outcomes")).isZero();
         double entryCount = cluster.sumMetric("stratagraph.storage.log.entries");
-        cluster.runForMillis(70_000);
+        cluster.runForMillis(80_000);
 
         assertThat(cluster.sumMetric("stratagraph.storage.outcomes")).isZero();
         assertThat(cluster.sumMetric("stratagraph.storage.log.entries")).isEqualTo(entryCount);

@@ -115,7 +115,9 @@ class RestartedMetadataMajorityTest {
 
         if (isThirdVoterLost) {
             // The first poll resumes the metadata partition, and a later one the data partitions.
-            IntStream.range(0, 4).forEach(_ -> cluster.pollRecovery(List.of("storage3"), List.of()));
+            IntStream.range(0, 3).forEach(_ -> cluster.pollRecovery(List.of("storage3"), List.of()));
+            assertThat(cluster.pollRecovery(List.of("storage3"), List.of()).outages())
+                    .isEmpty();
         } else {
             cluster.startNode("storage3");
         }

@@ -126,17 +126,14 @@ class IndexSearchTest {
         // Until the lag of the stable timestamp has settled, it stays in single time slices, each of which prefers one
         // replica.
         for (int round = 0; round < 3; round++) {
-            startSearches(fronts);
+            assertSearchesSharePulls(fronts, replicas);
         }
-        long previousPullCount = countPulls(replicas);
         List<Long> previousSearchCounts = replicas.stream()
                 .map(replica -> cluster.getCount(replica, "searches"))
                 .toList();
 
-        startSearches(fronts);
+        assertSearchesSharePulls(fronts, replicas);
 
-        // In 500 ms, a replica that served without a break would pull its two partitions every 3 ms.
-        assertThat(countPulls(replicas) - previousPullCount).isLessThan(450);
         assertThat(replicas)
                 .allMatch(replica ->
                         cluster.getCount(replica, "searches") - previousSearchCounts.get(replicas.indexOf(replica))
@@ -251,10 +248,13 @@ class IndexSearchTest {
         return vertex.getValues(KEY).getFirst().value();
     }
 
-    private void startSearches(List<Front> fronts) {
+    private void assertSearchesSharePulls(List<Front> fronts, List<SimulatedNode> replicas) {
+        long previousPullCount = countPulls(replicas);
         for (int index = 0; index < 2_000; index++) {
             fronts.get(index % 2).startFind("absent");
             cluster.simulation.runFor(Duration.ofNanos(250_000));
         }
+        // In 500 ms, a replica that served without a break would pull its two partitions every 3 ms.
+        assertThat(countPulls(replicas) - previousPullCount).isLessThan(450);
     }
 }

@@ -307,8 +307,9 @@ class RecoveryTraceTest {
 
         Front newFront = cluster.addFront(false);
         // Partition 0 has lost the commit that ended the build.
-        newFront.run(() ->
+        MajorityRecovery.Progress progress = newFront.run(() ->
                 newFront.view.createMajorityRecovery().poll(new MajorityRecovery.Request(List.of(), List.of(0), 0)));
+        assertThat(progress.listLostPartitions()).containsExactly(0);
         cluster.runForSeconds(4);
 
         assertThat(readVertex(newFront, vertices.getFirst()).getValues(KEY)).isEqualTo(Front.toProperties("new"));

@@ -120,12 +120,12 @@ class PartitionSetTest {
         waitForGroups(0, 7, 500);
         assertThat(countOutcomes()).isPositive();
 
+        Duration timeout =
+                SimulatedLayout.SMALL.partitionOptions().outcomeWindow().multipliedBy(2);
+        simulation.runUntil(() -> countOutcomes() == 0, timeout);
+
         // The periodic common commit follows the writes within 30 s, and has outcomes too.
-        simulation.runFor(SimulatedLayout.SMALL
-                .partitionOptions()
-                .outcomeWindow()
-                .multipliedBy(2)
-                .plusSeconds(30));
+        simulation.runFor(timeout.plusSeconds(15));
 
         assertThat(countOutcomes()).isZero();
     }

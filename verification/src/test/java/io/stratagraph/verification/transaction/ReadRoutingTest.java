@@ -264,7 +264,6 @@ class ReadRoutingTest {
     void resendsAReadWhoseReplicaLeavesTheClusterMapAndStopsResponding() {
         String nodeName = front.view().getRouter().getLeader(1);
         SimulatedNode node = cluster.getNode(nodeName).getMachine();
-        node.expectFailure("was decommissioned");
         simulation
                 .getNetwork()
                 .addInterceptor(
@@ -279,6 +278,8 @@ class ReadRoutingTest {
         assertThat(read).isNotDone();
 
         simulation.getNetwork().partition(List.of(frontNode), List.of(node));
+        // An earlier exit would close the connection, which also causes a resend.
+        node.expectFailure("was decommissioned");
         simulation.runFor(Duration.ofSeconds(1));
 
         assertThat(read).isDone();
