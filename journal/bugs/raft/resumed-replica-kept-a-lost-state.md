@@ -9,6 +9,6 @@
 
 **Fix.** The comparison also runs while the applied index exceeds the commit index. The replica then discards its log and state, as it does after a reboot.
 
-**Cost.** One comparison of terms per entry, only until a restarted replica has learned the commit index. A replica that was merely paused still exits at the contradiction, and discards its history at its next start.
+**Cost.** One comparison of terms per entry, only until a restarted replica has learned the commit index. A replica that was merely paused, or has compacted its log through its applied index, still exits at the contradiction. By the code, it discards its history once it starts without a valid restart record.
 
 **Test.** `RestartRecordTest.resumedReplicaDiscardsAStateWithEntriesThatTheGroupHasLost`, which catches `resume-keep-contradicted-state`.

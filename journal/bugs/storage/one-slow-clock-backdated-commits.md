@@ -10,4 +10,6 @@
 
 **Cost.** In that state the feed and `backup create` fail as retryable until the node returns or is decommissioned, or the clock is corrected. That includes a fast clock, for which the lower bound was right. Writes continue.
 
+The tester's script now passes with restarts. With a late feed it ends at that refusal of `backup create`, which it does not expect; the test below has that case.
+
 **Test.** `CommitHistoryTest.datesNothingByOneSlowClockWhileAnotherNodeIsDown`.
