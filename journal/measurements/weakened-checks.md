@@ -198,6 +198,34 @@ Models that wrote none of these read their diffs.
 | `SplitPlannerTest`, `AutomaticSplitTest` | Follow the deliberate limit of one split per source node, with two to three times the rounds. **Weaker** in that no simulated cluster asserts that automatic splits run concurrently |
 | `recorded-costs.txt` | Recorded again. An index node allocates 800 more bytes per flagged card |
 
+## Changes after 0.4.0
+
+A model that wrote none of the changes read the diffs from 9fca8ec3 to 64e5d245, for the tests, checkers and deliberate bugs that 0.4.0 had. Of the newer tests it judged only
+`BackupDamageTest`. The restorations (783a0bc6) are its own, and no other model has read them. It ran the cases that it edited and the five changed deliberate bugs, and no other test.
+
+| Test | Verdict |
+| --- | --- |
+| `AtomicCommitTest.collectsAllOutcomesAndThenLogsNothing` | The time for collecting outcomes had risen from 40 s to 120 s, and is restored. **Weaker, and kept:** the log must be idle from 40 s instead of 20 s, since the periodic common commit is deliberate. It must stay so for 80 s instead of 20 s |
+| `PartitionSetTest.collectsAnOutcomeWhoseOtherParticipantIsDeleted` | **Was weaker, and is restored.** The outcomes must again be gone within two outcome windows, and now also after the periodic commit |
+| `ReadRoutingTest` | **Was weaker, and is restored.** It tolerated the exit of the decommissioned node at any time, though a closed connection also causes the resend. It now does so only after the network partition |
+| `IndexSearchTest`, the use of both replicas | **Weaker, and kept.** It requires the balance only after 1.5 s of searches. The old assertion fails: the first 500 ms give 707 and 1,290 searches, where each replica needed over 800. Its author reports such a spread for other seeds of 0.4.0, which this review did not repeat. The bound on pulls is restored for the first 500 ms, and holds in all four rounds |
+| `RestartedMetadataMajorityTest`, the lost third voter | **Weaker, and kept.** It takes four polls instead of one, and so 3 s more, because restart records alone no longer resume a data partition. Two polls do not suffice. The fourth must now report no outage |
+| `RecoveryTraceTest.metadataRegainsTimestampsAndSchemaFromDataPartitions`, and the old disks in `SplitFaultTest` | Follow the deliberate change: they give a consent that is now needed, and have 4 s and 5 s more. The first now requires that exactly partition 0 needs it; the second does not assert which partitions do |
+| `RecoveryTraceTest`, the lost commit of one partition | Stricter. The indexed write is an ordinary test, and only a recent unindexed one is still expected to fail |
+| `SchemaChoiceTest` | Follows the deliberate change. The notice and the common entries moved to `StoredArchiveTest`, which again requires the advice to apply the schema file, and no such notice for a certain schema |
+| `CsvLoaderTest` | The same assertions, but **narrower on the default.** Most cases now run as with `--default-cardinality set`. One new case and `LoadAndBenchmarkTest` cover the new default |
+| `ScriptGrammarTest` | **Weaker, and kept.** For a traversal with an `OrderedAddStep` it compares only the bytecode; `FoldedPropertiesTest` checks what that stores. It accepts four more refusals, each only for a matching input. That of a number out of range also passes beside a true `0.0`, which `ScriptParserTest` covers |
+| `JavaScriptEmptyMapTest` | Follows the deliberate change. An empty match from a binding or in bytecode moved from the accepted queries to the refused ones, and a literal in a script is still accepted |
+| `StoredDataTest`, `KnownStorageIssuesTest` | Follow the deliberate change. With a key of 0.1.0, both a resend and another write must give `UNKNOWN_OUTCOME` and store nothing. **The product promises less** for that resend, which had returned its result. The deleted expected failure had required `INVALID_REQUEST` for the other write |
+| `AccessTest`, `TransactionSessionTest` | As strict. A truncated script in a session, and an invalid request with a stored key, now require `UNKNOWN_OUTCOME`. The old statuses are still required without a session, and for a reader's write without `explain()` |
+| `LargeVertexJobsTest` | As strict. It adds one self-loop, since `components` now refuses a label without edges |
+| `BackupDamageTest` | As strict with one directory per upload, but it no longer repeats a command in the same directory. It now fails if its selector matches no request |
+| The simulator's `SeedRun`, `SchemaOperator`, `ClusterNode` | Stricter. The product must finish the builds that the operator had repeated, and some seeds have a new phase. Its random draws change the later phases of a seed |
+| The deliberate bugs `recovery-skip-schema` and four of splits | The same bugs in moved code. All five are caught |
+| `recorded-costs.txt` | Unchanged |
+| `RecordedTransaction`, `NodeIdentityTest`, `ReplicaComparisonTest`, `OperatorCommandFaultTest`, `FrontHealthTest`, `LoadAndBenchmarkTest` | Stricter |
+| All others | As strict: added cases, signatures, extracted methods and the next feature version |
+
 ## Tests that had not been seen to fail
 
 An independent model undid each fix, or the line that carries it, and ran the tests. None needed a repair.
