@@ -39,7 +39,7 @@ public final class RecordSizes {
         return byteCount;
     }
 
-    static long sumPropertyBytes(List<PropertyValue> values) {
+    public static long sumPropertyBytes(List<PropertyValue> values) {
         long byteCount = 0;
         for (int index = 0; index < values.size(); index++) {
             PropertyValue value = values.get(index);

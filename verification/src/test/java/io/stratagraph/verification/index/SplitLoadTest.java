@@ -8,6 +8,8 @@ import io.stratagraph.model.ElementId;
 import io.stratagraph.model.graph.Direction;
 import io.stratagraph.model.graph.EdgeKey;
 import io.stratagraph.model.graph.EdgeRecord;
+import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.protocol.split.ImportBatch;
 import io.stratagraph.protocol.split.SplitMethods;
 import io.stratagraph.simulation.NetworkConditions;
 import io.stratagraph.simulation.SimulatedNode;
@@ -17,8 +19,10 @@ import io.stratagraph.verification.index.IndexCluster.HeldMessages;
 import io.stratagraph.verification.index.SplitCluster.Step;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -131,6 +135,52 @@ class SplitLoadTest {
 
         assertThat(splits.fetchSlots().isDeleted(2)).isTrue();
         assertThat(splits.fetchSlots().isServing(SOURCE)).isTrue();
+    }
+
+    /** A target measures its rows before each batch, so no rewrite may follow a large value in one. The edges lower the commit's mean size. */
+    @Test
+    void largeValueEndsItsImportBatch() {
+        HeldMessages replay = splits.holdStep(Step.REPLAY);
+        CompletableFuture<List<Integer>> split = splits.startSplit(SOURCE);
+        splits.waitForMessage(replay);
+        long id = ids.getFirst();
+        Mutation largeWrite =
+                new Mutation.SetProperty(ElementId.of(id), "content", Front.toProperties("x".repeat(200_000)));
+        front.write(transaction -> {
+            transaction.setProperty(ElementId.of(id), "content", Front.toProperties("x".repeat(200_000)));
+            for (long number = 0; number < 100; number++) {
+                transaction.addEdge(SplitCluster.createEdge(ids.get(1), ids.get(1), number));
+            }
+        });
+        front.set(id, -1L);
+        Set<Integer> followingMutationCounts = new HashSet<>();
+        simulation.getNetwork().addInterceptor(message -> {
+            if (!message.isRequest() || message.getMethod().id() != SplitMethods.IMPORT.id()) {
+                return false;
+            }
+            message.decodeRequest(SplitMethods.IMPORT).stream()
+                    .map(SplitMethods.ImportRequest.class::cast)
+                    .flatMap(request -> request.batches().stream())
+                    .map(SplitLoadTest::listMutations)
+                    .filter(mutations -> mutations.contains(largeWrite))
+                    .forEach(mutations ->
+                            followingMutationCounts.add(mutations.size() - 1 - mutations.indexOf(largeWrite)));
+            return false;
+        });
+
+        replay.release();
+        simulation.await(split);
+
+        assertThat(followingMutationCounts).containsExactly(0);
+        assertThat(splits.readValue(id)).isEqualTo(-1L);
+    }
+
+    private static List<Mutation> listMutations(ImportBatch batch) {
+        return batch.step() instanceof ImportBatch.Records records
+                ? records.commits().stream()
+                        .flatMap(commit -> commit.mutations().stream())
+                        .toList()
+                : List.of();
     }
 
     /** The hub has more lists than a cache entry holds. The copy sends vertices first, so the last property key gets the first label's token in the target. */

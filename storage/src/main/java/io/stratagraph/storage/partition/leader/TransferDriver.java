@@ -5,6 +5,7 @@ import io.stratagraph.model.StratagraphException;
 import io.stratagraph.model.Timestamps;
 import io.stratagraph.model.Version;
 import io.stratagraph.model.graph.Mutation;
+import io.stratagraph.model.graph.RecordSizes;
 import io.stratagraph.model.schema.Schema;
 import io.stratagraph.protocol.split.ImportBatch;
 import io.stratagraph.protocol.split.SplitMethods.ImportResponse;
@@ -198,10 +199,25 @@ final class TransferDriver {
     private void routeMutations(Version version, List<Mutation> mutations, long byteCount) {
         int meanBytes = (int) (byteCount / Math.max(1, mutations.size()));
         for (Mutation mutation : mutations) {
-            Objects.requireNonNull(channels.floorEntry(mutation.getSlot()))
-                    .getValue()
-                    .addMutation(version, mutation, meanBytes);
+            getChannel(mutation).addMutation(version, mutation, meanBytes);
         }
+    }
+
+    /** A target measures its rows before each batch, so a write that enlarges one must count in full, and thereby end its batch. */
+    private void routeCommit(CommitReplay.Commit commit) {
+        int meanBytes = commit.byteCount() / Math.max(1, commit.mutations().size());
+        for (Mutation mutation : commit.mutations()) {
+            long valueBytes = switch (mutation) {
+                case Mutation.CreateVertex create -> RecordSizes.estimateVertexBytes(create.vertex());
+                case Mutation.SetProperty write -> RecordSizes.sumPropertyBytes(write.values());
+                default -> 0;
+            };
+            getChannel(mutation).addMutation(commit.version(), mutation, (int) Math.max(meanBytes, valueBytes));
+        }
+    }
+
+    private TargetChannel getChannel(Mutation mutation) {
+        return Objects.requireNonNull(channels.floorEntry(mutation.getSlot())).getValue();
     }
 
     private CompletableFuture<?> sendBatches(WorkClass workClass, long timeoutNanos) {
@@ -412,7 +428,7 @@ final class TransferDriver {
             requireValidTransfer();
             return replay.readPage(snapshotTimestamp, pageBytes).thenApply(commits -> {
                 requireValidTransfer();
-                commits.forEach(commit -> routeMutations(commit.version(), commit.mutations(), commit.byteCount()));
+                commits.forEach(TransferDriver.this::routeCommit);
                 return commits.stream()
                         .mapToLong(CommitReplay.Commit::byteCount)
                         .sum();
