@@ -19,6 +19,6 @@ A baseline from only the rounds that reach every target was not built: one busy 
 **Cost.** A freeze that is undone may last 150 ms and the latency longer. Where 16 KiB are slow to apply, that counts as latency, so the last page may have 32 KiB.
 Small writes above 15/16 of the replay's rate now cancel the split if large ones are also waiting.
 
-**Result.** The tester's script ends at the first attempt in 2 of 2 runs. The source is frozen for 1.2 s, and no write to the large vertex takes over 0.5 s.
+**Result.** The tester's script ends at the first attempt in 3 of 3 runs. The source is frozen for 1.2 s, and the slowest write to the large vertex takes 0.2, 0.5 and 1.3 s.
 
 **Tests.** `SplitLoadTest.convergesAtTheFirstAttemptWithLongRoundTrips` and `SplitThrottleTest`.
