@@ -13,8 +13,10 @@ import io.netty.util.ReferenceCountUtil;
 import io.stratagraph.front.server.wire.RequestHeader;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -26,7 +28,8 @@ import java.util.concurrent.TimeUnit;
  * a login returns its units after a delay, which bounds the rate of such input however often its client reconnects.
  *
  * <p>So that one client cannot take the units of the others, an address holds at most half of the shared ones, and control frames, which no
- * login needs, have a small limit of their own.
+ * login needs, have a small limit of their own. Behind a proxy all clients have one address, so a connection that finds no shared unit takes a
+ * <b>reserve</b>, which covers a driver's burst. The oldest holder is closed if none is free.
  */
 public final class UnauthenticatedBudget {
     /** Lets a connection authenticate with a few requests while others have exhausted the shared units. */
@@ -34,6 +37,8 @@ public final class UnauthenticatedBudget {
 
     static final int SHARED_UNITS = 65_536;
     static final int MAX_ADDRESS_UNITS = SHARED_UNITS / 2;
+    static final int RESERVE_UNITS = 1_024;
+    static final int RESERVE_COUNT = 32;
     static final int MAX_CONTROL_FRAMES = 32;
     static final long RELEASE_DELAY_SECONDS = 5;
 
@@ -59,6 +64,9 @@ public final class UnauthenticatedBudget {
 
     /** The open connections without a login, oldest first. Guarded by {@code this}. */
     private final SequencedMap<Channel, Long> acceptNanosByChannel = new LinkedHashMap<>();
+
+    /** The open connections without a login that hold a reserve, oldest first. Guarded by {@code this}. */
+    private final SequencedSet<Channel> reserveHolders = new LinkedHashSet<>();
 
     public UnauthenticatedBudget(long heapBytes) {
         this.maxConnectionCount = heapBytes / HEAP_BYTES_PER_CONNECTION;
@@ -105,6 +113,17 @@ public final class UnauthenticatedBudget {
         acceptNanosByChannel.remove(channel);
     }
 
+    private synchronized void takeReserve(Channel channel) {
+        if (reserveHolders.size() == RESERVE_COUNT) {
+            reserveHolders.removeFirst().close();
+        }
+        reserveHolders.add(channel);
+    }
+
+    private synchronized void releaseReserve(Channel channel) {
+        reserveHolders.remove(channel);
+    }
+
     /** Takes {@code delta} shared units for {@code address}, or returns them if it is negative. */
     private synchronized boolean tryChangeUnits(String address, int delta) {
         int addressUnitCount = unitCountByAddress.getOrDefault(address, 0) + delta;
@@ -142,6 +161,7 @@ public final class UnauthenticatedBudget {
         private int controlFrameCount;
         private int unitCount;
         private int sharedUnitCount;
+        private boolean hasReserve;
 
         private Account(Channel channel, String address, CompletableFuture<?> login) {
             this.address = address;
@@ -174,9 +194,22 @@ public final class UnauthenticatedBudget {
             unitCount += 1 + countSizeUnits(message);
             int newSharedUnitCount = Math.max(0, unitCount - UNSHARED_UNITS);
             if (newSharedUnitCount > 0 && !tryChangeUnits(address, newSharedUnitCount - sharedUnitCount)) {
-                return false;
+                return tryUseReserve();
             }
             sharedUnitCount = newSharedUnitCount;
+            return true;
+        }
+
+        private boolean tryUseReserve() {
+            if (unitCount > RESERVE_UNITS) {
+                return false;
+            }
+            if (!hasReserve) {
+                hasReserve = true;
+                takeReserve(channel);
+                login.thenRun(() -> releaseReserve(channel));
+                channel.closeFuture().addListener(_ -> releaseReserve(channel));
+            }
             return true;
         }
 

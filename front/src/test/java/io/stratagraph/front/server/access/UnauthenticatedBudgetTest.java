@@ -3,6 +3,8 @@ package io.stratagraph.front.server.access;
 import static io.stratagraph.front.server.access.UnauthenticatedBudget.MAX_ADDRESS_UNITS;
 import static io.stratagraph.front.server.access.UnauthenticatedBudget.MAX_CONTROL_FRAMES;
 import static io.stratagraph.front.server.access.UnauthenticatedBudget.MIN_EVICTION_AGE_NANOS;
+import static io.stratagraph.front.server.access.UnauthenticatedBudget.RESERVE_COUNT;
+import static io.stratagraph.front.server.access.UnauthenticatedBudget.RESERVE_UNITS;
 import static io.stratagraph.front.server.access.UnauthenticatedBudget.SHARED_UNITS;
 import static io.stratagraph.front.server.access.UnauthenticatedBudget.UNSHARED_UNITS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +13,8 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -47,11 +51,26 @@ class UnauthenticatedBudgetTest {
     }
 
     @Test
-    void leavesOnlyTheUnsharedUnitsToAnAddressAfterItsFloodAndToAllAfterTwo() {
+    void leavesOnlyAReserveToAnAddressAfterItsFloodAndToAllAfterTwo() {
         assertThat(floodFromAddress("first")).isEqualTo(MAX_ADDRESS_UNITS + UNSHARED_UNITS);
-        assertThat(floodFromAddress("first")).isEqualTo(UNSHARED_UNITS);
+        assertThat(floodFromAddress("first")).isEqualTo(RESERVE_UNITS);
         assertThat(floodFromAddress("second")).isEqualTo(MAX_ADDRESS_UNITS + UNSHARED_UNITS);
-        assertThat(floodFromAddress("third")).isEqualTo(UNSHARED_UNITS);
+        assertThat(floodFromAddress("third")).isEqualTo(RESERVE_UNITS);
+    }
+
+    @Test
+    void closesTheOldestHolderOfAReserveThatHasNoLogin() {
+        floodFromAddress("proxy");
+        CompletableFuture<Void> firstLogin = new CompletableFuture<>();
+        List<EmbeddedChannel> channels = new ArrayList<>();
+        for (int index = 0; index < RESERVE_COUNT + 2; index++) {
+            channels.add(openChannel("proxy", index == 0 ? firstLogin : new CompletableFuture<>()));
+            assertThat(sendFrames(channels.getLast(), BinaryWebSocketFrame::new, RESERVE_UNITS))
+                    .isEqualTo(RESERVE_UNITS);
+            firstLogin.complete(null);
+        }
+
+        assertThat(channels).filteredOn(channel -> !channel.isOpen()).containsExactly(channels.get(1));
     }
 
     @Test
