@@ -34,7 +34,7 @@ make every failover depend on it. `RestartRecordTest` and `LostLogTailTest` each
   A start of all processes after such a stop begins a recovery epoch, which takes a few round trips.
 - A forward step of the wall clock of over 60 s, with a new connection in the next 2 s, costs that node a rejoin.
 - A sole voter gets no message that could refute an absence. In the first version its suspicion never ended, so after a pause of 65 s the first new peer, at any later time, stopped the cluster for a consent (a model tester's find).
-  A node without peers now drops the suspicion after the same 2 s. Never distrusting a sole voter was rejected, since its snapshot may predate its peers.
+  A node without other voters now drops the suspicion after the same 2 s. A first fix counted learners too, passed its test and failed on real processes, where the lost nodes stay learners. Never distrusting a sole voter was rejected, since its snapshot may predate its peers.
 - A restart beside one running replica takes one more exchange of pre-votes. In the simulator the partition has a leader within the same second as before.
 - Pauses, rolling restarts and partitions of the network are unaffected. No message changes. The time has its own slot of the restart record, which 0.4.0 ignores.
 

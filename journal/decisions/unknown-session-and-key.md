@@ -19,7 +19,7 @@ Only the last was built; nothing was measured.
 
 ## The rule
 
-- Absence is certain if the discarded part of an HTTP body lacks the word `session`, or if a stock driver's prefix lacks it: each names that processor before its query.
+- Absence is certain if the discarded part of an HTTP body lacks the word `session`, or if a stock driver's prefix has its processor and lacks that word.
 - Otherwise every transaction of the user on that front server ends, except those that are tied to another WebSocket. On a WebSocket, each of the next 256 sessions fails once, since the message may have been a first request.
 - Such a script may be the resend of a commit, so its `RETRYABLE:` becomes `UNKNOWN_OUTCOME:`. A commit in bytecode is small, and always whole in the prefix.
 - A key is known from the parsed query, from the decoded arguments or bytecode, or from a plain string or a binding in a script. Any other mention makes the refusal `UNKNOWN_OUTCOME:`. The search in undecoded bytes is deleted.

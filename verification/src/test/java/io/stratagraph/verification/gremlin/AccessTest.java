@@ -54,6 +54,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A front server with TLS and one user per role, named after the role. */
@@ -639,6 +640,45 @@ class AccessTest {
             readStatuses(socket, 1, "write", PASSWORD);
 
             assertThat(commitAndCountVertices(socket, "truncated")).isZero();
+        }
+    }
+
+    /** A hand-written client can have the user agent of a driver's runtime. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", ", \"processor\": \"session\""})
+    void commitsNothingAfterATruncatedWriteWithoutAProcessorBeforeItsQuery(String lastMember) throws Exception {
+        String sessionId = "late-processor" + lastMember.length();
+        try (BlockingWebSocket socket = openWebSocket()) {
+            socket.sendMessage("""
+                    {"requestId": "%s", "op": "bytecode", "args": {"gremlin": {"@type": "g:Bytecode", "@value": {"step": [["inject", "%s"], ["addV"]]}}, "session": "%s"}%s}""".formatted(UUID.randomUUID(), "x".repeat(5_000_000), sessionId, lastMember)
+                    .getBytes(StandardCharsets.UTF_8));
+            assertThat(readStatuses(socket, 1, "write", PASSWORD)).containsExactly(596);
+            sendWrite(socket, sessionId, 0);
+            readStatuses(socket, 1, "write", PASSWORD);
+
+            assertThat(commitAndCountVertices(socket, sessionId)).isZero();
+        }
+    }
+
+    /** A burst of over 32,768 requests has the same effect as these pings. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void commitsNothingAfterAConnectionWithAWriteWasClosedBeforeItsLogin() throws Exception {
+        try (BlockingWebSocket socket = openWebSocket()) {
+            sendWrite(socket, "over-budget", 0);
+            socket.sendPings(33);
+            assertThatThrownBy(() -> {
+                        while (true) {
+                            socket.readFrame();
+                        }
+                    })
+                    .isInstanceOf(IOException.class);
+        }
+        try (BlockingWebSocket socket = openWebSocket()) {
+            sendWrite(socket, "over-budget", 0);
+            readStatuses(socket, 1, "write", PASSWORD);
+
+            assertThat(commitAndCountVertices(socket, "over-budget")).isZero();
         }
     }
 

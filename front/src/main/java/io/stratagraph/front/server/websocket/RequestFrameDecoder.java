@@ -33,6 +33,8 @@ final class RequestFrameDecoder extends WebSocket13FrameDecoder {
         EVICTED
     }
 
+    private record HeldFrame(ByteBuf bytes, Truncation cause) {}
+
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final int MASKED = 0x80;
 
@@ -58,6 +60,9 @@ final class RequestFrameDecoder extends WebSocket13FrameDecoder {
     private boolean isDiscardingMessage;
     private long discardedRemainder;
     private @Nullable Truncation truncation;
+
+    /** The truncated frame that follows {@code discardedRemainder}. The Java driver closes a connection that responds to a frame before its end. */
+    private @Nullable HeldFrame heldFrame;
 
     /** {@code bufferListener} learns how many bytes of an incomplete message the connection holds. */
     RequestFrameDecoder(WebSocketDecoderConfig config, LongConsumer bufferListener) {
@@ -120,6 +125,11 @@ final class RequestFrameDecoder extends WebSocket13FrameDecoder {
             int length = (int) Math.min(discardedRemainder, input.readableBytes());
             discardedRemainder -= length;
             input.skipBytes(length);
+            if (discardedRemainder == 0 && heldFrame != null) {
+                truncation = heldFrame.cause();
+                delegateFrame(context, heldFrame.bytes(), output);
+                heldFrame = null;
+            }
         } else if (isDelegating) {
             delegateFrame(context, input, output);
         } else if (!isWithinFragmentedMessage && !isDiscardingMessage && tryDecodeSmallFrame(input, output)) {
@@ -165,7 +175,12 @@ final class RequestFrameDecoder extends WebSocket13FrameDecoder {
         truncation = cause;
         discardedRemainder = header.length() - header.getPrefixLength();
         isDiscardingMessage = !header.isFinal();
-        delegateFrame(context, header.encodeTruncated().writeBytes(payload, header.getPrefixLength()), output);
+        ByteBuf frame = header.encodeTruncated().writeBytes(payload, header.getPrefixLength());
+        if (!isWithinFragmentedMessage && discardedRemainder > 0) {
+            heldFrame = new HeldFrame(frame, cause);
+        } else {
+            delegateFrame(context, frame, output);
+        }
     }
 
     private void delegateFrame(ChannelHandlerContext context, ByteBuf input, List<Object> output) throws Exception {

@@ -353,8 +353,8 @@ public final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocke
             boolean hasWholeId = message.equals(found)
                     && !found.sessionIds().isEmpty()
                     && prefix.writerIndex() < RequestHeader.PREFIX_BYTES;
-            this.isAttributed =
-                    hasWholeId || (driver.namesSessionProcessor() && !SessionIdSearch.mentionsSession(prefix));
+            this.isAttributed = hasWholeId
+                    || (driver.namesSessionProcessor() && SessionIdSearch.showsSessionlessProcessor(format, prefix));
             this.mayCommit = SessionIdSearch.mentionsCommit(prefix) || (found.mayCommit() && !isAttributed);
             this.refusal = mayCommit && !isAttributed ? refusal.toUnknownOutcome() : refusal;
             this.responder = responder;

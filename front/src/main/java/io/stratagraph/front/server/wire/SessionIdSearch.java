@@ -38,7 +38,18 @@ public final class SessionIdSearch {
 
     private static final ByteBuf SESSION_NAME = Unpooled.copiedBuffer("session", StandardCharsets.US_ASCII);
 
+    private static final Pattern PROCESSOR_MEMBER = Pattern.compile("\"processor\"\\s*+:");
+
     private SessionIdSearch() {}
+
+    /** Returns whether {@code prefix} includes the processor of its message, and names no session. JSON may have that member last. */
+    public static boolean showsSessionlessProcessor(WireFormat format, ByteBuf prefix) {
+        return !mentionsSession(prefix)
+                && (!(format instanceof GraphSonFormat)
+                        || PROCESSOR_MEMBER
+                                .matcher(new ByteCharacters(prefix.slice()))
+                                .find());
+    }
 
     /** Returns false if {@code bytes} certainly name no session. */
     public static boolean mentionsSession(ByteBuf bytes) {

@@ -74,6 +74,19 @@ class RequestFrameDecoderTest {
                 .isEqualTo("0102");
     }
 
+    @Test
+    void passesThePrefixOfAFrameThatIsTooLargeOnlyAtItsEnd() {
+        EmbeddedChannel channel = new EmbeddedChannel(new RequestFrameDecoder(CONFIG, _ -> {}));
+
+        channel.writeInbound(
+                Unpooled.buffer().writeShort(0x82FF).writeLong(2 << 20).writeZero(Integer.BYTES + (2 << 20) - 1));
+        assertThat(channel.inboundMessages()).isEmpty();
+
+        channel.writeInbound(Unpooled.buffer().writeByte(0));
+        assertThat(channel.inboundMessages()).hasSize(1);
+        channel.finishAndReleaseAll();
+    }
+
     /** The stream has two messages in random fragments with pings between them. Only the first may be too large or evicted. */
     @Test
     void passesAPrefixOfAMessageThatIsTooLargeOrEvictedAndThenTheNextMessage() {
