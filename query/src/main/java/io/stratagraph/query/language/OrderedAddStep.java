@@ -12,6 +12,7 @@ import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.__;
 import org.apache.tinkerpop.gremlin.process.traversal.lambda.ConstantTraversal;
 import org.apache.tinkerpop.gremlin.process.traversal.step.TraversalParent;
 import org.apache.tinkerpop.gremlin.process.traversal.step.Writing;
+import org.apache.tinkerpop.gremlin.process.traversal.step.filter.FilterStep;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.AddEdgeStartStepPlaceholder;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.AddElementStepContract;
 import org.apache.tinkerpop.gremlin.process.traversal.step.map.AddVertexStartStepPlaceholder;
@@ -102,7 +103,17 @@ public final class OrderedAddStep extends AbstractStep<Object, Object> implement
 
     @Override
     protected Traverser.Admin<Object> processNextStart() {
-        Traverser.Admin<Object> input = takeInput();
+        while (true) {
+            Traverser.Admin<Object> output = addElement(takeInput());
+            if (output != null) {
+                return output;
+            }
+        }
+    }
+
+    /** Returns null if the finished element fails the filters that {@code SubgraphStrategy} has put after the adding step. */
+    @SuppressWarnings("unchecked")
+    private Traverser.@Nullable Admin<Object> addElement(Traverser.Admin<Object> input) {
         Traversal.Admin<Object, Object> addTraversal = stepTraversals.getFirst();
         List<EvaluatedWrite> evaluatedWrites = new ArrayList<>(writes.size());
         for (Write write : writes) {
@@ -114,7 +125,10 @@ public final class OrderedAddStep extends AbstractStep<Object, Object> implement
                 addTraversal = copyWithToken(addTraversal, key, value);
             }
         }
-        Traverser.Admin<Object> output = runStep(addTraversal, input);
+        Step<Object, Object> firstFilter = TraversalHelper.getFirstStepOfAssignableClass(FilterStep.class, addTraversal)
+                .orElse(null);
+        Traverser.Admin<Object> output =
+                firstFilter == null ? runStep(addTraversal, input) : runUntilFilter(addTraversal, firstFilter, input);
         int finishedStepCount = 1;
         for (EvaluatedWrite evaluated : evaluatedWrites) {
             while (finishedStepCount < evaluated.write().precedingStepCount()) {
@@ -125,7 +139,11 @@ public final class OrderedAddStep extends AbstractStep<Object, Object> implement
         while (finishedStepCount < stepTraversals.size()) {
             output = runStep(stepTraversals.get(finishedStepCount++), output);
         }
-        return output;
+        if (firstFilter == null) {
+            return output;
+        }
+        firstFilter.addStart(output);
+        return addTraversal.hasNext() ? addTraversal.nextTraverser() : null;
     }
 
     /** As in TinkerPop, the operands of a start step take a traverser that holds false. */
@@ -149,6 +167,18 @@ public final class OrderedAddStep extends AbstractStep<Object, Object> implement
         stepTraversal.reset();
         stepTraversal.addStart(input);
         return stepTraversal.nextTraverser();
+    }
+
+    /** The strategy has moved the labels of the adding step to a filter, and the unfolded steps may select them. */
+    private static Traverser.Admin<Object> runUntilFilter(
+            Traversal.Admin<Object, Object> addTraversal,
+            Step<Object, Object> firstFilter,
+            Traverser.Admin<Object> input) {
+        addTraversal.reset();
+        addTraversal.addStart(input);
+        Traverser.Admin<Object> output = firstFilter.getPreviousStep().next();
+        output.addLabels(addTraversal.getEndStep().getLabels());
+        return output;
     }
 
     /** Only the adding step can set the id or the label. */

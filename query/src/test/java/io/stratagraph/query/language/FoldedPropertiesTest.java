@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.apache.tinkerpop.gremlin.process.traversal.dsl.graph.GraphTraversalSource;
 import org.apache.tinkerpop.gremlin.tinkergraph.structure.TinkerGraph;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +58,26 @@ class FoldedPropertiesTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            vertices:has('active',true)                   | addV().property(identity(),1).property('active',true)                              | 3
+            vertices:hasLabel('other')                    | addV().property(identity(),1).property('active',true)                              | 0
+            vertices:hasNot('b')                          | addV().property(identity(),1).property('active',true)                              | 2
+            vertices:or(has('a'),has('c')).has('active')  | addV().property(identity(),1).property('active',true)                              | 2
+            vertices:has('active',true)                   | addV().property('active',false).property('active',true).property('n',1)            | 3
+            vertices:has('active',true)                   | addV().as('v').property(list,'n',select('v').id()).property(identity(),1).property(constant('active'),true).properties('a','b','c').element().where(eq('v')).sideEffect(properties('n').drop()) | 3
+            edges:has('active',true)                      | as('k').addV().addE('e').property(select('k'),1).property('active',true)           | 3
+            edges:has('b')                                | as('k').addV().addE('e').property(select('k'),1).property('active',true)           | 1
+            """)
+    void writesEveryPropertyBeforeTheFilterOfASubgraph(String subgraph, String steps, long expectedCount) {
+        GraphTraversalSource g = TinkerGraph.open().traversal();
+        String script =
+                "g.withStrategies(SubgraphStrategy(%s)).inject('a','b','c').%s.count()".formatted(subgraph, steps);
+
+        assertThat(runScript(g, script)).isEqualTo(List.of(expectedCount));
+        assertThat(runScript(g, "g.union(V(),E()).properties().count()")).isEqualTo(List.of(6L));
+    }
+
     @Test
     void evaluatesAnInfixConnectiveForEachInput() {
         assertThat(runScript("g.inject(9,1).addV().property('s',0).property('s',is(lt(2)).or().is(gt(8))).values('s')"))
@@ -102,8 +123,11 @@ class FoldedPropertiesTest {
     }
 
     private static List<?> runScript(String script) {
-        return TraversalBuilder.buildTraversal(
-                        TinkerGraph.open().traversal(), StatementRecorder.recordResultStatement(script, Map.of()))
+        return runScript(TinkerGraph.open().traversal(), script);
+    }
+
+    private static List<?> runScript(GraphTraversalSource g, String script) {
+        return TraversalBuilder.buildTraversal(g, StatementRecorder.recordResultStatement(script, Map.of()))
                 .toList();
     }
 }
