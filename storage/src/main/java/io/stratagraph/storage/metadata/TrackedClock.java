@@ -38,14 +38,22 @@ final class TrackedClock {
         isPolling = true;
         MajorityClock.fetchBounds(runtime, mapSupplier.get()).whenComplete((result, error) -> {
             if (error == null && (hasTime() || isConclusive(result))) {
+                long candidateMicros = hasTime() ? offsetMicros : readOwnOffsetMicros();
                 bounds = result;
-                proposeOffset(offsetMicros);
+                proposeOffset(candidateMicros);
             }
             runtime.getLoop().schedule(ROUND_DELAY_NANOS, () -> {
                 isPolling = false;
                 startPolling();
             });
         });
+    }
+
+    /** The first round of a cold process is slow, so either of its bounds is far from the time. */
+    private long readOwnOffsetMicros() {
+        return TimeUnit.MILLISECONDS.toMicros(runtime.getEpochMillis())
+                + MARGIN_MICROS
+                - TimeUnit.NANOSECONDS.toMicros(runtime.getLoop().getNanos());
     }
 
     /** Beside a silent node, either of two distant bounds may be from the wrong clock. */

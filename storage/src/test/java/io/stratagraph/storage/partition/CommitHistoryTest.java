@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stratagraph.model.ElementId;
 import io.stratagraph.model.schema.FeedConfig;
 import io.stratagraph.model.schema.Schema;
+import io.stratagraph.protocol.expiry.ExpiryMethods;
 import io.stratagraph.protocol.feed.CommitHistory;
 import io.stratagraph.protocol.feed.FeedMerger;
 import io.stratagraph.simulation.SimulatedNode;
@@ -70,6 +71,24 @@ class CommitHistoryTest {
 
         assertThat(fetchHistory().getEpochMillis(timestamp, 0))
                 .isBetween(startMillis - TOLERANCE_MILLIS, endMillis + TOLERANCE_MILLIS);
+    }
+
+    @Test
+    void datesTimestampsByItsOwnClockIfTheFirstReportsAreSlow() {
+        cluster.simulation.getNetwork().addInterceptor(message -> {
+            boolean isReport = ExpiryMethods.GET_WALL_TIME.equals(message.getMethod()) && !message.isRequest();
+            if (isReport) {
+                cluster.simulation.schedule(Duration.ofMillis(200).toNanos(), message::deliver);
+            }
+            return isReport;
+        });
+        setRetention(3600);
+        cluster.runForMillis(1_000);
+        collectGrants();
+
+        assertThat(grants)
+                .allSatisfy(grant -> assertThat(grant.reportedMillis)
+                        .isBetween(grant.startMillis - TOLERANCE_MILLIS, grant.endMillis + TOLERANCE_MILLIS));
     }
 
     @Test
