@@ -217,6 +217,7 @@ This page indexes `decisions/` and `measurements/`. `bugs/MODULE/` has one file 
 | [build-checks](decisions/build-checks.md) | Structure checks and parallel tests |
 | [library-updates](decisions/library-updates.md) | Which libraries release 0.4.0 updates, and which it keeps |
 | [fuzzer-differences](measurements/fuzzer-differences.md) | What the query fuzzers still report |
+| [capacity-after-the-fixes-of-0.4.0](measurements/capacity-after-the-fixes-of-0.4.0.md) | The capacity of one host, against release 0.4.0 |
 | [weakened-checks](measurements/weakened-checks.md) | Reviews of changed and loosened tests |
 | [unreproduced-memory-and-clock-risks](decisions/unreproduced-memory-and-clock-risks.md) | Risks of memory and clocks that were not reproduced |
 | [fixes-of-known-bugs-under-test](measurements/fixes-of-known-bugs-under-test.md) | What an independent test of the fixes after 0.3.0 found |
