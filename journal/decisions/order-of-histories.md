@@ -32,9 +32,10 @@ its state by the same rule: with a wrong clock, a deposed leader could then eras
 ## What remains
 
 - Clocks that are behind the abandoned history's last reboot, split or accepted loss. Logs then have no order, and maps have one only through a running front server or index node. `RollbackTraceTest` has the expected failure.
-- A clock that shows the same second again can repeat a term, which the random skip made unlikely. That also needs an abandoned disk on a member of the group.
-- A clock that was far ahead keeps the counters ahead, and the order is random until the time has caught up.
+- A regression: a clock that shows the same second again [repeats a term](../bugs/raft/equal-clocks-repeat-a-term.md), which the random skip made unlikely. That also needs an abandoned disk on a member of the group.
+- One clock that was ahead [keeps the counters ahead](../bugs/raft/abandoned-log-wins-after-a-clock-was-ahead.md), so the abandoned history wins until the time has caught up.
+- A regression: a node whose clock is ahead [ignores an accepted loss](../bugs/raft/clock-ahead-ignores-accepted-loss.md).
 - A regression, which a model tester found on real processes (4 of 4 runs; 0.4.0 resumes). A decommissioned majority boots beside one old or empty disk and holds a unanimous election, whose term is later than the accepted loss.
   That replica then ignores the current Raft epoch, and the cluster stays down until its directory is emptied. The warning advised emptying the nodes with the only current data; it now names both cases.
-  The proposed rule, to adopt the higher epoch once the replica's own majority is silent, was not built: after a true rollback and a power cut, it would let the abandoned node win if it boots first. `verification/known-issues` has no case for it.
+  The proposed rule, to adopt the higher epoch once the replica's own majority is silent, was not built: after a true rollback and a power cut, it would let the abandoned node win if it boots first. See [the bug](../bugs/raft/decommissioned-majority-outranks-accepted-loss.md).
 - Two histories can still share a Raft epoch if the clock returns to the second of an earlier consent.

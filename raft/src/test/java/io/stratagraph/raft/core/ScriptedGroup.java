@@ -3,9 +3,11 @@ package io.stratagraph.raft.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stratagraph.raft.Survivors;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -24,11 +26,12 @@ final class ScriptedGroup {
     private record EpochIndex(long epoch, long index) {}
 
     private final List<String> voters;
-    private final Map<String, Replica> replicas = new HashMap<>();
+    private final Map<String, Replica> replicas = new LinkedHashMap<>();
     private final Map<String, MemoryLog> logs = new HashMap<>();
     private final List<Envelope> inFlight = new ArrayList<>();
     private final Map<Long, Long> leaderIncarnationsByTerm = new HashMap<>();
     private final Map<EpochIndex, LogEntry> committedEntries = new HashMap<>();
+    private final Map<String, Duration> clockOffsets = new HashMap<>();
     private final SplittableRandom random = new SplittableRandom(1);
     private long lastIncarnation;
     private long epochMillis = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
@@ -58,11 +61,17 @@ final class ScriptedGroup {
         return epochMillis / 1000;
     }
 
-    /** Restarts every voter with its disk in {@code disks}, which abandons the entries that were committed since. */
+    /** Makes the wall clocks of {@code names} differ from {@link #getEpochSeconds} by {@code offset}. */
+    void setClockOffset(String names, Duration offset) {
+        splitNames(names).forEach(name -> clockOffsets.put(name, offset));
+    }
+
+    /** Restarts every voter with its disk in {@code disks}, which abandons the terms and the entries since. */
     void restoreDisks(Map<String, MemoryLog> disks) {
         dropMessages();
         voters.forEach(name -> restart(name, disks.get(name).copy()));
         committedEntries.clear();
+        leaderIncarnationsByTerm.clear();
     }
 
     ReplicaProcess getProcess(String name) {
@@ -155,7 +164,7 @@ final class ScriptedGroup {
     }
 
     private void flushReplicas() {
-        for (String name : voters) {
+        for (String name : replicas.keySet()) {
             Replica replica = getReplica(name);
             MemoryLog log = logs.get(name);
             log.runSyncTasks();
@@ -227,7 +236,7 @@ final class ScriptedGroup {
 
         @Override
         public long getEpochMillis() {
-            return epochMillis;
+            return epochMillis + clockOffsets.getOrDefault(name, Duration.ZERO).toMillis();
         }
 
         @Override

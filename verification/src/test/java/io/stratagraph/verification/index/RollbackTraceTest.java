@@ -96,6 +96,23 @@ class RollbackTraceTest {
     }
 
     @Test
+    @ExpectedToFail("A recovery epoch comes from the clock of the metadata leader alone")
+    void powerCutAdoptsNoAbandonedMapAfterOneClockWasAhead() {
+        addStorageNode();
+        SimulatedNode metadataLeader = cluster.storageNodes.getFirst();
+        metadataLeader.setWallClockError(Duration.ofHours(1));
+        rebootAndSplit();
+        splits.stopFronts();
+        metadataLeader.setWallClockError(Duration.ZERO);
+        restoreCopies();
+        writeCurrentHistory();
+
+        cutPowerWithLateNode();
+
+        assertCurrentHistory();
+    }
+
+    @Test
     void targetThatReusesAnIdOutranksTheAbandonedOne() {
         splits.splitPartition(SOURCE);
         front.setAll(VERTEX_COUNT, -1L);
