@@ -143,7 +143,15 @@ public final class OrderedAddStep extends AbstractStep<Object, Object> implement
             return output;
         }
         firstFilter.addStart(output);
-        return addTraversal.hasNext() ? addTraversal.nextTraverser() : null;
+        if (addTraversal.hasNext()) {
+            return addTraversal.nextTraverser();
+        }
+        if (stepTraversals.size() > 1) {
+            // TinkerPop filters before the unfolded steps, and might have passed this element.
+            throw StratagraphException.invalidRequest(
+                    "a new element is outside the subgraph of SubgraphStrategy, and the order of its property() steps makes that ambiguous; put those with a cardinality or meta-properties last");
+        }
+        return null;
     }
 
     /** As in TinkerPop, the operands of a start step take a traverser that holds false. */

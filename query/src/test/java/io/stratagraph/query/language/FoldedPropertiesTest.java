@@ -79,6 +79,16 @@ class FoldedPropertiesTest {
     }
 
     @Test
+    void refusesAnElementThatAnUnfoldedStepMayHaveMovedOutOfTheSubgraph() {
+        String start = "g.withStrategies(SubgraphStrategy(vertices:hasNot('archived'))).inject('a').addV()";
+
+        assertThatThrownBy(() -> runScript(start + ".property(single,'archived',true).property(identity(),1)"))
+                .hasMessageContaining("put those with a cardinality or meta-properties last");
+        assertThat(runScript(start + ".property(identity(),1).property(single,'archived',true)"))
+                .hasSize(1);
+    }
+
+    @Test
     void evaluatesAnInfixConnectiveForEachInput() {
         assertThat(runScript("g.inject(9,1).addV().property('s',0).property('s',is(lt(2)).or().is(gt(8))).values('s')"))
                 .hasToString("[9, 1]");
