@@ -10,6 +10,7 @@ Found by a model tester of this release's changes (t-front-5 and -7).
   A connection that finds no shared unit now takes one of 32 reserves of 1,024 units, which return at its close. Raising the 64 unshared units instead would have divided the count of connections without a login by eight.
   The cost: up to 32,768 more units of memory, and a reconnect buys 1,024 units of processor time instead of 64.
 - **What remains:** During such a flood, a burst of over 1,024 units is closed, and so is one that 32 later bursts overtake before its login. Without a flood the limit is 32,768.
+  A third model tester showed that with 120 concurrent transactions beside the flood: 2 to 33 committed in part per run, and none on 0.4.0, which a flood could end instead.
   The server then records no refusal, so a `commit()` on the driver's next connection stores the rest (`AccessTest.commitsNothingAfterAConnectionWithAWriteWasClosedBeforeItsLogin`, expected to fail).
   Refusing each further request on the open connection would fix that, but must bound the output too. It has not been tried.
 - **Tests:** `UnauthenticatedBudgetTest`, `AccessTest.closesAConnectionThatFloodsPingsWithoutALogin`.
